@@ -43,9 +43,7 @@ type ReserveRequest struct {
 	Training bool `protobuf:"varint,8,opt,name=training,proto3" json:"training,omitempty"`
 	// The sum of `bytes` in the load's answers so far. A new leader allows for those still being on their way.
 	// Without it, that leader grants nothing until the regions have caught up.
-	BytesGranted *uint64 `protobuf:"varint,9,opt,name=bytes_granted,json=bytesGranted,proto3,oneof" json:"bytes_granted,omitempty"`
-	// With finished: the table was empty so long ago, and has had only a part of its model since. No rollback goes back into that time unasked.
-	FilledIn      *durationpb.Duration `protobuf:"bytes,10,opt,name=filled_in,json=filledIn,proto3" json:"filled_in,omitempty"`
+	BytesGranted  *uint64 `protobuf:"varint,9,opt,name=bytes_granted,json=bytesGranted,proto3,oneof" json:"bytes_granted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,13 +139,6 @@ func (x *ReserveRequest) GetBytesGranted() uint64 {
 		return *x.BytesGranted
 	}
 	return 0
-}
-
-func (x *ReserveRequest) GetFilledIn() *durationpb.Duration {
-	if x != nil {
-		return x.FilledIn
-	}
-	return nil
 }
 
 type ReserveResponse struct {
@@ -334,7 +325,7 @@ var File_freshet_v1_bulk_proto protoreflect.FileDescriptor
 const file_freshet_v1_bulk_proto_rawDesc = "" +
 	"\n" +
 	"\x15freshet/v1/bulk.proto\x12\n" +
-	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\xd9\x02\n" +
+	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\xa7\x02\n" +
 	"\x0eReserveRequest\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x06R\x04load\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -344,11 +335,10 @@ const file_freshet_v1_bulk_proto_rawDesc = "" +
 	"\bfinished\x18\x06 \x01(\bR\bfinished\x12\x14\n" +
 	"\x05table\x18\a \x01(\tR\x05table\x12\x1a\n" +
 	"\btraining\x18\b \x01(\bR\btraining\x12(\n" +
-	"\rbytes_granted\x18\t \x01(\x04H\x01R\fbytesGranted\x88\x01\x01\x126\n" +
-	"\tfilled_in\x18\n" +
-	" \x01(\v2\x19.google.protobuf.DurationR\bfilledInB\v\n" +
+	"\rbytes_granted\x18\t \x01(\x04H\x01R\fbytesGranted\x88\x01\x01B\v\n" +
 	"\t_progressB\x10\n" +
-	"\x0e_bytes_granted\"\xc0\x01\n" +
+	"\x0e_bytes_grantedJ\x04\b\n" +
+	"\x10\v\"\xc0\x01\n" +
 	"\x0fReserveResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\rR\x04rows\x12:\n" +
 	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
@@ -389,16 +379,15 @@ var file_freshet_v1_bulk_proto_goTypes = []any{
 	(*durationpb.Duration)(nil), // 3: google.protobuf.Duration
 }
 var file_freshet_v1_bulk_proto_depIdxs = []int32{
-	3, // 0: freshet.v1.ReserveRequest.filled_in:type_name -> google.protobuf.Duration
-	3, // 1: freshet.v1.ReserveResponse.retry_after:type_name -> google.protobuf.Duration
-	3, // 2: freshet.v1.LoadStatus.remaining:type_name -> google.protobuf.Duration
-	0, // 3: freshet.v1.BulkService.Reserve:input_type -> freshet.v1.ReserveRequest
-	1, // 4: freshet.v1.BulkService.Reserve:output_type -> freshet.v1.ReserveResponse
-	4, // [4:5] is the sub-list for method output_type
-	3, // [3:4] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 0: freshet.v1.ReserveResponse.retry_after:type_name -> google.protobuf.Duration
+	3, // 1: freshet.v1.LoadStatus.remaining:type_name -> google.protobuf.Duration
+	0, // 2: freshet.v1.BulkService.Reserve:input_type -> freshet.v1.ReserveRequest
+	1, // 3: freshet.v1.BulkService.Reserve:output_type -> freshet.v1.ReserveResponse
+	3, // [3:4] is the sub-list for method output_type
+	2, // [2:3] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_bulk_proto_init() }

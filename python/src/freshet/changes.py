@@ -13,7 +13,7 @@ from freshet.arrays import Ids, Positions, as_ids
 from freshet.batch import Batch
 from freshet.formats import decode
 from freshet.grid import Grid
-from freshet.slots import EMPTY, Reassignment, SlotMap
+from freshet.slots import EMPTY, Reassignment, SlotMap, are_shared
 from freshet.table import Table
 
 #: About the most weights that are copied, compared or published at a time.
@@ -266,11 +266,12 @@ class SlotChanges(Changes):
         return self._ids[rows]
 
     def spread_rows(self, rows: int, count: int) -> Positions:
-        taken = np.flatnonzero(self._ids != EMPTY)
+        """Not the shared row, which a new model has too, and which may never have been trained."""
+        taken = np.flatnonzero((self._ids != EMPTY) & ~are_shared(self._ids))
         return taken[super().spread_rows(len(taken), count)]
 
     def answers_for(self, ids: Ids, rows: int) -> NDArray[np.bool_]:
-        return np.asarray(self._space.keepers(ids) == self._shard)
+        return np.asarray((self._space.keepers(ids) == self._shard) & ~are_shared(ids))
 
     @property
     def looks_for_extra_rows(self) -> bool:

@@ -19,17 +19,6 @@ _TELL_EVERY = 30.0
 _log = logging.getLogger("freshet")
 
 
-@dataclasses.dataclass
-class _Filling:
-    """The first publish into an empty table. The origin records when it ran, since the model was not whole then."""
-
-    table: str
-    #: Those that the model had at attach, of all tables that were empty.
-    rows: int
-    #: How many of them the origin's record covers.
-    recorded: int = 0
-
-
 class Load:
     """A model's first publish, and any later one of rows that have not moved. Only one thread may call it."""
 
@@ -49,31 +38,17 @@ class Load:
         self._is_listed = False  # in the cluster's status
         self._live = {BASE}  # the releases that are believed to be live in some region
         self._began = self._told_at = time.monotonic()
-        self._filling: _Filling | None = None
 
     def begin(self) -> None:
         """Call it before publishing anything: a load that begins in an empty cluster is not paced."""
         self._origin.reserve(ReserveRequest(load=self._id, name=self._name))
         self._is_listed = True
 
-    def note_empty(self, table: str, rows: int) -> None:
-        """The origin has no rows of a table that the load is about to fill."""
-        self._filling = _Filling(table, rows + (self._filling.rows if self._filling else 0))
-
-    def end_round(self, release: str, *, had_all_rows: bool, attaching: bool) -> None:
+    def end_round(self, release: str, *, had_all_rows: bool) -> None:
         """Takes the load out of the cluster's status once it is over. It goes on while the release is live nowhere."""
         is_over = (had_all_rows or self._granted >= self._model_rows() > 0) and release in self._live
-        if self._granted and release not in self._live:
-            self._filling = None  # Training is paced too until a switch, and the completion says when it was whole.
-        filling = self._filling
-        if filling and (filling.recorded >= filling.rows or (filling.recorded == self._granted and not attaching)):
-            filling = self._filling = None  # Later rows, as of a table that grows, add to a whole model.
         if self._is_listed and is_over:
-            request = ReserveRequest(load=self._id, finished=True)
-            if filling and filling.recorded < self._granted:
-                request.table, filling.recorded = filling.table, self._granted
-                request.filled_in.FromMilliseconds(round(1000 * (time.monotonic() - self._began)))
-            self._origin.reserve(request)
+            self._origin.reserve(ReserveRequest(load=self._id, finished=True))
             self._is_listed = False
 
     def paces(self, batch: Batch) -> bool:

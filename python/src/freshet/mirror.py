@@ -30,6 +30,7 @@ from freshet.changes import CHUNK, Changes, Copy, SlotChanges, Snapshot, size_of
 from freshet.errors import FreshetError
 from freshet.excerpts import RowsExcerpt, TowerExcerpt
 from freshet.exit_status import failing_the_program_if_ignored
+from freshet.first_publish import Share
 from freshet.interrupts import in_signal_handler
 from freshet.lag import earliest
 from freshet.leaving import is_a_chosen_exit, is_request_to_stop, left_out, why_the_program_ends
@@ -59,8 +60,8 @@ _numbers = itertools.count()
 _log = logging.getLogger("freshet")
 
 
-class _ExpiredError(FreshetError):
-    """A flush has found rows of the model gone from a table with a ttl. Trying again does not help."""
+class _OtherRowsError(FreshetError):
+    """A flush has found that rows of the model have expired, or been imported over. Trying again does not help."""
 
 
 class RowSource(Protocol):
@@ -160,6 +161,7 @@ class Mirror:
         towers: Sequence[TowerSource],
         device: Device,
         watchdog: Watchdog,
+        share: Share,
         options: Options,
     ) -> None:
         """Nothing runs, and the model is not touched, until _start."""
@@ -176,9 +178,8 @@ class Mirror:
             self._embeddings[source] = RowQueue(_changes_of(source), source.rows)
         self._slot_maps = {source: source.slots for source in embeddings if source.slots}
         self._towers = {tower: TowerQueue(Changes(tower.table), tower.description, tower.size) for tower in towers}
-        self._tables = {source.table.name: source.table for source in embeddings}
-        self._tables |= {tower.table.name: tower.table for tower in towers}
-        self._sender = Sender(publisher, list(self._embeddings.values()), list(self._towers.values()), options)
+        self._tables = {table.name: table for table in share.tables}  # Any rank may mark any of them.
+        self._sender = Sender(publisher, list(self._embeddings.values()), list(self._towers.values()), share, options)
         self._hooks = contextlib.ExitStack()
         self._swept = dict.fromkeys(embeddings, time.monotonic())  # up to when each has had its share of the sweep
         self._backlog_due = -math.inf
@@ -361,6 +362,7 @@ class Mirror:
             sender.start(self._take_excerpts())
             self._lag_reporter.add(sender.behind)
             copied = self._copy_everything(self._until_stalled())
+            sender.note_all_marked()
             compared = sender.ask_for_round()
             if copied:
                 sender.wait((lambda: sender.surveyed) if self._options.initial else compared, self._until_stalled())
@@ -406,7 +408,7 @@ class Mirror:
                 try:
                     self._complete = self._flush(None, request_to_stop)
                     break
-                except _ExpiredError:
+                except _OtherRowsError:
                     raise
                 except BaseException as error:
                     stops += not isinstance(error, RuntimeError)
@@ -438,6 +440,11 @@ class Mirror:
             copied = interrupted or not whole or self._copy_everything(seconds_left)
             if not copied or not self._sender.wait(self._sender.ask_for_round(confirm=True), seconds_left):
                 raise TimeoutError("some rows are still unpublished: `freshet status` may say why")
+        for table in self._sender.imported:
+            raise _OtherRowsError(
+                f"all changes are published, but an import has written to table {table!r} since attach, so the origin "
+                "may have other rows than the model: to replace them with the model's, attach a new mirror"
+            )
         if whole and not interrupted and self._options.expired_rows == "refuse":
             self._check_none_expired(seconds_left)
         if (whole and not interrupted) or self._is_all_published():
@@ -458,7 +465,7 @@ class Mirror:
         if not sender.wait(sender.ask_for_round(), seconds_left):
             raise TimeoutError("the origin has not said which rows have expired: `freshet status` may say why")
         for table, ids in sender.expired.items():
-            raise _ExpiredError(
+            raise _OtherRowsError(
                 f"all changes are published, but table {table!r} lacks {len(ids)} of the model's rows, such as "
                 f'{ids[0]}, which have expired or were deleted: attach with expired_rows="leave" if rankers may do '
                 'without such rows, or with expired_rows="publish" to bring them back'

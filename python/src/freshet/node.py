@@ -24,6 +24,7 @@ from freshet.v1.publish_pb2 import (
     WatchLeadersRequest,
     WatchLeadersResponse,
 )
+from freshet.v1.release_pb2 import ListReceiptsRequest, ListReceiptsResponse, RecordLoadRequest, RecordLoadResponse
 from freshet.v1.table_pb2 import ListRequest, ListResponse, NoteComparisonRequest, NoteComparisonResponse
 from freshet.v1.writers_pb2 import ReportMirrorRequest, ReportMirrorResponse
 
@@ -174,6 +175,16 @@ class Node:
     def reserve(self, request: ReserveRequest, timeout: float) -> "grpc.Future[ReserveResponse]":
         with self._beginning_call():
             call = self._channel.unary_unary(*_method("BulkService/Reserve", ReserveResponse))
+            return call.future(request, timeout, self._pin.header())
+
+    def record_load(self, request: RecordLoadRequest, timeout: float) -> "grpc.Future[RecordLoadResponse]":
+        with self._beginning_call():
+            call = self._channel.unary_unary(*_method("ReleaseService/RecordLoad", RecordLoadResponse))
+            return call.future(request, timeout, self._pin.header())
+
+    def list_receipts(self, request: ListReceiptsRequest, timeout: float) -> "grpc.Future[ListReceiptsResponse]":
+        with self._beginning_call():
+            call = self._channel.unary_unary(*_method("ReleaseService/ListReceipts", ListReceiptsResponse))
             return call.future(request, timeout, self._pin.header())
 
     def report_mirror(self, request: ReportMirrorRequest, timeout: float) -> "grpc.Future[ReportMirrorResponse]":

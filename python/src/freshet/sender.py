@@ -25,12 +25,13 @@ from freshet.batch import Batch
 from freshet.changes import CHUNK, Cancellation, Changes, Copy, HostCopy, SlotChanges, Snapshot, newest_rows
 from freshet.errors import FreshetError
 from freshet.excerpts import RowsExcerpt, TowerExcerpt
+from freshet.first_publish import FirstPublish, Share
 from freshet.interrupts import Condition
 from freshet.lag import earliest
 from freshet.load import Load
 from freshet.publisher import Publisher
 from freshet.slots import Reassignment, are_shared
-from freshet.succession import Comparison, check_same_run
+from freshet.succession import Comparison, check_same_run, hash_of
 from freshet.table import Table
 from freshet.waiting_rows import WaitingRows
 
@@ -39,6 +40,8 @@ THREAD_NAME = "freshet-mirror"
 CAPACITY = 64 << 20
 #: After how many seconds without a safe moment the user is told that changes are waiting for one.
 _WARN_AFTER = 60.0
+#: For how many of its largest tables a mirror records the weights with which their training begins.
+_FIRST_WEIGHTS = 8
 #: The one row of a dense table.
 LAYER = np.zeros(1, np.intp)
 
@@ -132,7 +135,12 @@ class Sender:
     """The methods without an underscore are for the trainer's thread."""
 
     def __init__(
-        self, publisher: Publisher, embeddings: Sequence[RowQueue], towers: Sequence[TowerQueue], options: Options
+        self,
+        publisher: Publisher,
+        embeddings: Sequence[RowQueue],
+        towers: Sequence[TowerQueue],
+        share: Share,
+        options: Options,
     ) -> None:
         #: How many rows the origin has acknowledged.
         self.published = 0
@@ -150,6 +158,8 @@ class Sender:
         self.is_loading = False
         #: By table, the ids that were found after ask_for_expired_rows, unless they are to be published.
         self.expired: dict[str, Ids] = {}
+        #: The tables that an import had written to since attach, as of the last flush.
+        self.imported: list[str] = []
         self.failure: Exception | None = None
         #: Once it is set, the publisher queues none of this mirror's rows.
         self.closed = threading.Event()
@@ -159,6 +169,7 @@ class Sender:
         self.load = Load(
             self._origin, publisher._stamp.writer, self.closed, lambda: sum(queue.rows for queue in embeddings)
         )
+        self._first_publish = FirstPublish(self._origin, publisher._stamp.writer, share)
         self._waiting = WaitingRows(self.load)
         self._embeddings = embeddings
         self._towers = towers
@@ -171,7 +182,7 @@ class Sender:
 
         self._changed = Condition()  # guards the queues, and what follows
         self._as_attached = not options.initial  # The queues hold only weights that the origin should have already.
-        self._attaching = True
+        self._attached_at = math.inf  # Changes that are no newer are the rows which the model had at attach.
         self._flushing = False
         self._has_rows = False  # Some have been put in the queues since the last round.
         self._in_hand = 0  # the size of the copies that the thread has taken out of the queues, and not yet published
@@ -192,9 +203,16 @@ class Sender:
         self.thread.start()
 
     def behind(self) -> float:
-        with self._changed:
-            oldest = earliest(self._oldest_uncopied, self._oldest_queued, self._oldest_in_round)
+        oldest = self._oldest_unpublished()
         return 0.0 if oldest is None else time.monotonic() - oldest
+
+    def _oldest_unpublished(self) -> float | None:
+        with self._changed:
+            return earliest(self._oldest_uncopied, self._oldest_queued, self._oldest_in_round)
+
+    def note_all_marked(self) -> None:
+        """Attach has copied or marked every row."""
+        self._attached_at = time.monotonic()
 
     def note_change(self) -> None:
         now = time.monotonic()
@@ -264,7 +282,7 @@ class Sender:
     def end_attach(self) -> None:
         """From now on copies may have trained weights, so no row is left unpublished because the origin lacks it."""
         with self._changed:
-            self._as_attached = self._attaching = False
+            self._as_attached = False
 
     @contextlib.contextmanager
     def flushing(self) -> Iterator[None]:
@@ -342,33 +360,48 @@ class Sender:
 
     def _run(self) -> None:
         try:
-            self._check_same_run()
-            if self._embeddings:
-                self.load.begin()
-            for queue in self._embeddings:
-                self._survey(queue.changes)
-                if queue.changes not in self._resumed:
-                    self.load.note_empty(queue.changes.table.name, queue.rows)
+            self._first_publish.look()
+            first_weights = self._check_same_run()
+            deletes = [batch for queue in self._embeddings for batch in self._survey(queue.changes)]
             with self._changed:
                 self.surveyed = True
                 self._changed.notify_all()
             if self._resumed:
                 self._confirm()  # The origin's rows must not be about to change, by an earlier call of the publisher.
+            self._begin_publishing(first_weights, deletes)
             while True:
                 self._wait_for_work()()
         except BaseException as error:
             self.fail(_as_failure(error))
 
-    def _check_same_run(self) -> None:
-        excerpts, self._excerpts = self._excerpts, []
+    def _check_same_run(self) -> dict[str, int]:
+        """Returns, by table, hashes of the weights with which a run begins now."""
+        excerpts, self._excerpts = sorted(self._excerpts, key=lambda excerpt: -excerpt.size), []
         comparisons: list[Comparison] = []
-        for excerpt in excerpts if self._options.other_run == "refuse" else []:
-            comparisons += excerpt.compare(self._origin, self._publisher.grid(excerpt.table.name), is_as_first=False)
+        first_weights: dict[str, int] = {}
+        for excerpt in excerpts:
+            table, weights_hash, found = excerpt.table.name, hash_of(excerpt.weights()), []
+            if self._options.other_run == "refuse":
+                is_as_first = self._first_publish.were_first(table, weights_hash)
+                found = list(excerpt.compare(self._origin, self._publisher.grid(table), is_as_first=is_as_first))
+            if not found and len(first_weights) < _FIRST_WEIGHTS:
+                first_weights[table] = weights_hash
+            comparisons += found
             self.progress_at = time.monotonic()
         check_same_run(comparisons)
+        return first_weights
 
-    def _survey(self, changes: Changes) -> None:
-        """Finds out whether the origin has rows of a table, and settles those that the model lacks."""
+    def _begin_publishing(self, first_weights: dict[str, int], deletes: list[Batch]) -> None:
+        """Nothing that attach refuses may come after this, or it would leave the tables open."""
+        if self._embeddings:
+            self.load.begin()
+        self._first_publish.begin(first_weights, with_rows=self._options.initial)
+        for batch in deletes:
+            self._waiting.add(batch)
+        self._send_granted()
+
+    def _survey(self, changes: Changes) -> list[Batch]:
+        """Finds out whether the origin has rows of a table, and returns any delete of those that the model lacks."""
         unwanted = []
         for ids in self._origin.list_ids(changes.table):
             self.progress_at = time.monotonic()
@@ -377,7 +410,7 @@ class Sender:
             self._resumed.add(changes)
             keeps = self._options.extra_rows == "keep"
             if not changes.looks_for_extra_rows or (keeps and not isinstance(changes, SlotChanges)):
-                return
+                return []
             extra = changes.extra_among(ids)
             if keeps:  # Rankers count the shards by their shared rows, so those of shards that are no more must go.
                 extra = extra[are_shared(extra)]
@@ -389,9 +422,7 @@ class Sender:
                 )
             if len(extra):
                 unwanted.append(extra)
-        if unwanted:
-            self._waiting.add(Batch.deleting(changes.table, np.concatenate(unwanted)))
-            self._send_granted()
+        return [Batch.deleting(changes.table, np.concatenate(unwanted))] if unwanted else []
 
     def _delete(self, table: Table, ids: Ids) -> None:
         if len(ids):
@@ -549,16 +580,26 @@ class Sender:
         """Sends what there is room for. Once no row waits, the rounds so far are done."""
         self._send_granted()
         if not self._waiting:
-            self.load.end_round(self._publisher.release, had_all_rows=self._had_all_rows, attaching=self._attaching)
-            # What the origin has acknowledged counts only if no fence has come since.
-            if self._rounds_done < self._confirm_in <= self._rounds_begun:
-                self._confirm()
+            self._end_rounds()
         with self._changed:
             self._in_hand, self.is_loading = self._waiting.size, bool(self._waiting)
             if not self._waiting:
-                self._oldest_in_round = None
                 self._rounds_done = self._rounds_begun
             self._changed.notify_all()
+
+    def _end_rounds(self) -> None:
+        """The origin has acknowledged all that they took."""
+        with self._changed:
+            self._oldest_in_round = None
+        self.load.end_round(self._publisher.release, had_all_rows=self._had_all_rows)
+        ends_a_flush = self._rounds_done < self._confirm_in <= self._rounds_begun
+        ends_attach = self._first_publish.is_open and self._attached_at < (self._oldest_unpublished() or math.inf)
+        if ends_a_flush or ends_attach:
+            self._confirm()  # What the origin has acknowledged counts only if no fence has come since.
+        if ends_attach or not self._first_publish.is_open:
+            self._first_publish.finish()
+        if ends_a_flush:
+            self.imported = self._first_publish.imported_tables()
 
     def _send_granted(self) -> None:
         batches: list[Batch] = []

@@ -94,4 +94,4 @@ def _refusal(reason: str) -> ValueError:
 
 def hash_of(weights: Weights) -> int:
     """It has 32 bits, and is never zero."""
-    return xxhash.xxh32_intdigest(np.ascontiguousarray(weights).data) or 1
+    return xxhash.xxh32_intdigest(weights.tobytes()) or 1

@@ -60,6 +60,7 @@ def test_a_merge_replaces_no_row_that_a_mirror_found_right_on_a_backup(eventuall
         assert attach() == 0
         merge = run("import", tmp_path / "saved", "--doubtful=merge")
         assert weights_at_the_origin() == {1}
-        assert merge.returncode != 0 and "50 rows were left as the origin has them" in merge.stderr
+        assert merge.returncode != 0
+        assert "50 rows were left as the origin has them" in merge.stderr
         assert run("import", tmp_path / "saved", "--doubtful=merge", "--unproven=take").returncode == 0
         assert weights_at_the_origin() == {2}

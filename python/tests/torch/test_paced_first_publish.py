@@ -34,8 +34,16 @@ def test_a_first_publish_that_takes_longer_than_the_bound_fails_no_lookup(eventu
             assert mirror.published < 5000, "training had to wait for the whole load"
             mirror.close(timeout=8)
 
+        def has_arrived():
+            try:
+                return reader.lookup("second", np.arange(5000)).found.all()
+            except freshet.FreshetError as error:
+                if "still being loaded" not in str(error):
+                    raise
+                return False
+
         loading = threads.submit(attach_and_close)
-        while not (loading.done() and reader.lookup("second", np.arange(5000)).found.all()):
+        while not (loading.done() and has_arrived()):
             assert reader.lookup("live", ids).found.all()
             assert not loading.done() or loading.result() is None
             time.sleep(0.2)

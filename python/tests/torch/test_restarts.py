@@ -84,6 +84,16 @@ def test_other_random_weights_are_refused_and_an_older_checkpoint_is_not(publish
         assert restarted.at_the_origin()[1] == as_saved[1]
 
 
+@pytest.mark.parametrize("table", KINDS)
+def test_the_first_weights_of_a_fixed_seed_are_refused_unless_they_are_a_checkpoint(publisher, table):
+    untrained = Trainer(publisher, 1, table).run(other_run="replace")
+    Trainer(publisher, 1, table).run(50)  # Nothing was lost yet.
+    Trainer(publisher, 1, table).expect_refusal("the very weights with which its training began")
+    restarted = Trainer(publisher, 1, table)
+    restarted.load_state_dict(untrained)
+    restarted.run()
+
+
 @pytest.mark.parametrize("left_out", ["users.weight", "tower.0.weight"])
 def test_a_checkpoint_that_lacks_a_part_of_the_model_is_refused(publisher, left_out):
     checkpoint = Trainer(publisher, 1).run(5, other_run="replace")

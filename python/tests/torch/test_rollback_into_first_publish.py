@@ -2,20 +2,15 @@
 
 import json
 import subprocess
-import threading
 import time
 from datetime import UTC, datetime
-from unittest.mock import Mock
 
-import numpy as np
 import torch
 from torch import nn
 
 import freshet.torch
 from freshet import Publisher
-from freshet.load import Load
 from freshet.local import Cluster
-from freshet.v1.bulk_pb2 import ReserveResponse
 
 
 class WithShortHistory(Cluster):
@@ -53,17 +48,3 @@ def test_no_rollback_goes_back_into_a_first_publish_unasked():
         publisher.delete("users", [1])
         assert "still being filled" in roll_back(points[0]).stderr
         assert roll_back(whole).returncode == 0
-
-
-def test_the_training_of_a_release_until_its_switch_is_no_first_publish():
-    origin, batch = Mock(), Mock(values=np.zeros((50, 4)), bulk=True)
-    batch.table.name, batch.table.release = "items@v2", "v2"
-    load = Load(origin, "trainer", threading.Event(), lambda: 50)
-    load.note_empty("items@v2", 50)
-    for live in False, True:
-        origin.reserve.return_value = ReserveResponse(rows=50, live=live)
-        load.reserve(batch, 50)
-        load.end_round("v2", had_all_rows=True, attaching=False)
-    [last] = origin.reserve.call_args.args
-    assert last.finished
-    assert not last.HasField("filled_in")

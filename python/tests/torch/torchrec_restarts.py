@@ -49,13 +49,10 @@ def restart(publisher, case):
         ours.copy_(theirs)
     for restarted in saved, unheard:
         train(publisher, trained, case, range(6, 12))
-        for seed in SEEDS:
+        for seed in 1, 3:  # the run's own, and another
             with pytest.raises(ValueError, match="restarts without its checkpoint"):
                 freshet.torchrec.attach(publisher, new_model(case, seed), TABLES, extra_rows="delete")
         train(publisher, restarted, case, [])
-
-
-SEEDS = [3]
 
 
 def refuse_pending_decay(publisher):

@@ -83,6 +83,13 @@ def pack(facts: Facts) -> bytes:
     return packed
 
 
+def pack_all(record: Record, earlier: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Given the options in some tables' receipts, by full name, returns those that they should have."""
+    names = {table: table.partition("@")[0] for table in earlier}
+    record = following({names[table]: unpack(options) for table, options in earlier.items()}, record)
+    return {table: pack(record[name]) if name in record else b"" for table, name in names.items()}
+
+
 def unpack(options: bytes) -> Facts:
     """Undoes pack. A table that no mirror has filled has no facts."""
     facts: Facts = json.loads(zlib.decompress(options)) if options else {}

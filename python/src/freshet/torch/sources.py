@@ -1,6 +1,7 @@
 """A model's weights, as the trainer's thread marks and copies them. No step waits for the device here."""
 
 import contextlib
+import functools
 import gc
 import itertools
 import operator
@@ -339,12 +340,14 @@ def track_layers(
     return layers
 
 
+def record_of(embeddings: list[EmbeddingRows]) -> Record:
+    return {source.table.name.partition("@")[0]: source.facts() for source in embeddings}
+
+
 def track_towers(
     modules: Iterable[tuple[Table, nn.Module]], embeddings: list[EmbeddingRows], *, may_round: bool
 ) -> list[Layers]:
-    def trained_with() -> Record:
-        return {source.table.name.partition("@")[0]: source.facts() for source in embeddings}
-
+    trained_with = functools.partial(record_of, embeddings)
     mirrored = [source.module for source in embeddings]
     return [track_layers(table, module, mirrored, trained_with, may_round=may_round) for table, module in modules]
 

@@ -15,6 +15,7 @@ from torch.nn.utils import parametrize
 from torch.optim import SGD, Adagrad, Optimizer, SparseAdam
 from torch.utils.hooks import RemovableHandle, unserializable_hook
 
+from freshet.first_publish import Share
 from freshet.interrupts import in_signal_handler
 from freshet.mirror import Mirror, RowSource, TowerSource
 from freshet.publisher import Publisher
@@ -22,7 +23,16 @@ from freshet.sender import ExpiredRows, ExtraRows, OnPublished, Options, OtherRu
 from freshet.torch import moments
 from freshet.torch.edits import Edits, Watched
 from freshet.torch.holders import Holders, IdleModules
-from freshet.torch.sources import EmbeddingRows, Layers, are_the_same, tensors_of, track_embedding, track_towers
+from freshet.torch.record import pack_all
+from freshet.torch.sources import (
+    EmbeddingRows,
+    Layers,
+    are_the_same,
+    record_of,
+    tensors_of,
+    track_embedding,
+    track_towers,
+)
 from freshet.torch.streams import Streams
 from freshet.torch.unsaved import leave_out
 from freshet.torch.watchdog import Watchdog
@@ -113,7 +123,9 @@ class OptimizerMirror(Mirror):
         options: Options,
     ) -> None:
         watchdog = Watchdog(self._trained_weights, signs_in_an_update=4 + 2 * len(optimizers))
-        super().__init__(publisher, embeddings, towers, Streams(self._tensors), watchdog, options)
+        tables = [source.table for source in embeddings] + [tower.table for tower in towers]
+        share = Share(tables, lambda earlier: pack_all(record_of(embeddings), earlier))
+        super().__init__(publisher, embeddings, towers, Streams(self._tensors), watchdog, share, options)
         self._listed = optimizers
         #: Then a call of a module may be the only sign of training, as in alternating least squares.
         self._has_no_optimizer = not optimizers

@@ -15,6 +15,7 @@ from torchrec.distributed import DistributedModelParallel
 from torchrec.distributed.model_tracker.delta_store import DeltaStoreTrec
 from torchrec.distributed.types import ShardedModule, ShardingEnv2D
 
+from freshet.first_publish import Share
 from freshet.mirror import Mirror, RowSource, TowerSource
 from freshet.publisher import Publisher
 from freshet.releases import name_in
@@ -22,7 +23,7 @@ from freshet.sender import ExpiredRows, ExtraRows, OnPublished, Options, OtherRu
 from freshet.table import Table
 from freshet.torch.holders import Holders
 from freshet.torch.moments import untraced
-from freshet.torch.record import Facts
+from freshet.torch.record import Facts, pack_all
 from freshet.torch.sources import Layers, tensors_of, track_layers
 from freshet.torch.streams import Streams
 from freshet.torch.unsaved import leave_out
@@ -139,9 +140,8 @@ def _mirror_sharded(
             check_pooling(collection, has_raw_ids=has_raw_ids(model.module, collection))
             if not any_column_order:
                 check_column_order(model.module, collection)
-    mirror = ShardedMirror(publisher, tables, shards, by_column, towers, options)
-    mirror._tables = {table.name: table for table in sources}  # Any rank may mark any of them.
-    return mirror
+    share = Share(list(sources), functools.partial(pack_all, trained_with), model._env.rank, model._env.world_size)
+    return ShardedMirror(publisher, tables, shards, by_column, towers, share, options)
 
 
 def _has_sharded_parts(module: nn.Module) -> bool:
@@ -158,6 +158,7 @@ class ShardedMirror(Mirror):
         shards: list[Shard],
         by_column: list[ColumnTable],
         towers: list[Layers],
+        share: Share,
         options: Options,
     ) -> None:
         trained = shards + [piece for table in by_column for piece in table.pieces]
@@ -169,7 +170,7 @@ class ShardedMirror(Mirror):
         watchdog = Watchdog(lambda: weights, signs_in_an_update=4 + len(trained) + len(towers))
         self._joined = [table.joined for table in by_column if table.joined.rows]
         super().__init__(
-            publisher, [*shards, *self._joined], towers, Streams(lambda: one_on_each_device), watchdog, options
+            publisher, [*shards, *self._joined], towers, Streams(lambda: one_on_each_device), watchdog, share, options
         )
         self._one_of_each_collection = list({table.collection: table for table in reversed(tables)}.values())
         self._kernels = {shard.kernel for shard in trained}

@@ -9,7 +9,7 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class ReserveRequest(_message.Message):
-    __slots__ = ("load", "name", "rows", "row_bytes", "progress", "finished", "table", "training", "bytes_granted", "filled_in")
+    __slots__ = ("load", "name", "rows", "row_bytes", "progress", "finished", "table", "training", "bytes_granted")
     LOAD_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
@@ -19,7 +19,6 @@ class ReserveRequest(_message.Message):
     TABLE_FIELD_NUMBER: _ClassVar[int]
     TRAINING_FIELD_NUMBER: _ClassVar[int]
     BYTES_GRANTED_FIELD_NUMBER: _ClassVar[int]
-    FILLED_IN_FIELD_NUMBER: _ClassVar[int]
     load: int
     name: str
     rows: int
@@ -29,8 +28,7 @@ class ReserveRequest(_message.Message):
     table: str
     training: bool
     bytes_granted: int
-    filled_in: _duration_pb2.Duration
-    def __init__(self, load: _Optional[int] = ..., name: _Optional[str] = ..., rows: _Optional[int] = ..., row_bytes: _Optional[int] = ..., progress: _Optional[float] = ..., finished: bool = ..., table: _Optional[str] = ..., training: bool = ..., bytes_granted: _Optional[int] = ..., filled_in: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+    def __init__(self, load: _Optional[int] = ..., name: _Optional[str] = ..., rows: _Optional[int] = ..., row_bytes: _Optional[int] = ..., progress: _Optional[float] = ..., finished: bool = ..., table: _Optional[str] = ..., training: bool = ..., bytes_granted: _Optional[int] = ...) -> None: ...
 
 class ReserveResponse(_message.Message):
     __slots__ = ("rows", "retry_after", "paced_by", "live", "stalled", "bytes")

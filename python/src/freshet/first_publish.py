@@ -1,0 +1,94 @@
+"""A mirror's part in its tables' receipts. Hosts take a new table for whole only once it has one.
+
+The mirror opens its tables before its first row, and asks for their receipts once the origin has every row that the
+model had at attach. A table that the ranks of a sharded model share gets its receipt when the last of them has asked.
+"""
+
+from collections.abc import Callable, Collection, Mapping
+from typing import NamedTuple
+
+from freshet.origin import OriginReader
+from freshet.table import Table
+from freshet.v1.release_pb2 import LoadedTable, Receipt, RecordLoadRequest
+
+
+class Share(NamedTuple):
+    """What one mirror is of its trainer."""
+
+    #: All the trainer's tables, also those of which only other ranks have rows.
+    tables: list[Table]
+    #: Given the options in each table's receipt, returns those that it should have now. The mirror's thread calls it.
+    options: Callable[[Mapping[str, bytes]], dict[str, bytes]]
+    rank: int = 0
+    ranks: int = 1
+
+
+class FirstPublish:
+    """Only the mirror's thread may call it: first `look`, then `begin`, and `finish` after any round from then on."""
+
+    def __init__(self, origin: OriginReader, writer: str, share: Share) -> None:
+        self._origin = origin
+        self._writer = writer
+        self._share = share
+        self._tables = [table.name for table in share.tables]
+        self._found: Mapping[str, Receipt] = {}  # as they were before attach
+        self._open: RecordLoadRequest | None = None  # the request that has opened the tables, until they have receipts
+        self._began = 0  # the revision as of attach
+        self._options: dict[str, bytes] = {}  # by table, as this mirror has recorded them
+
+    @property
+    def is_open(self) -> bool:
+        return self._open is not None
+
+    def look(self) -> None:
+        self._found = self._origin.list_receipts(self._tables)
+
+    def were_first(self, table: str, weights_hash: int) -> bool:
+        """Whether some rank had such weights when the table's training began."""
+        return weights_hash in self._found[table].first_weights
+
+    def begin(self, first_weights: Mapping[str, int], *, with_rows: bool) -> None:
+        """first_weights has hashes for some of the tables whose training begins now.
+
+        Unless it is with_rows, the embeddings' rows wait until they change, and hosts answer from those tables at once.
+        """
+        without_rows = [table.name for table in self._share.tables if not with_rows and not table.dense]
+        self._open = self._open_tables(self._tables, without_rows, first_weights)
+        self._began = self._open.began
+
+    def finish(self) -> None:
+        """The origin has all the rows of attach. Later calls record the options that have changed, as by growth."""
+        options = self._share.options({table: self._found[table].options for table in self._tables})
+        changed = [table for table in options if options[table] != self._options.get(table)]
+        if not changed:
+            return
+        request, self._open = self._open or self._open_tables(changed, changed, {}), None
+        request.finished = True
+        for table in changed:
+            request.details[table].options = options[table]
+        self._origin.record_load(request)
+        self._options = options
+
+    def imported_tables(self) -> list[str]:
+        """Those into which an import has begun or ended since attach."""
+        receipts = self._origin.list_receipts(self._tables)
+        return [table for table in self._tables if receipts[table].imported > self._began]
+
+    def _open_tables(
+        self, tables: list[str], without_rows: Collection[str], first_weights: Mapping[str, int]
+    ) -> RecordLoadRequest:
+        share = self._share
+        details = {
+            table: LoadedTable(part=share.rank, parts=share.ranks, first_weights=first_weights.get(table, 0))
+            for table in tables
+        }
+        request = RecordLoadRequest(
+            name=self._writer,
+            writer=self._writer,
+            trainer=True,
+            tables=tables,
+            without_rows=without_rows,
+            details=details,
+        )
+        request.began = self._origin.record_load(request)
+        return request
