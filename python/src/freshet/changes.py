@@ -142,7 +142,7 @@ class Changes:
         return np.arange(0, rows, max(-(-rows // count), 1))
 
     def answers_for(self, ids: Ids, rows: int) -> NDArray[np.bool_]:
-        """Which of the ids are this shard's to publish."""
+        """Which of the ids are this shard's to publish, apart from a shared row."""
         return (ids >= self._first_id) & (ids < self._first_id + rows)
 
     @property
@@ -266,8 +266,7 @@ class SlotChanges(Changes):
         return self._ids[rows]
 
     def spread_rows(self, rows: int, count: int) -> Positions:
-        """Not the shared row, which a new model has too, and which may never have been trained."""
-        taken = np.flatnonzero((self._ids != EMPTY) & ~are_shared(self._ids))
+        taken = np.flatnonzero(self._ids != EMPTY)
         return taken[super().spread_rows(len(taken), count)]
 
     def answers_for(self, ids: Ids, rows: int) -> NDArray[np.bool_]:

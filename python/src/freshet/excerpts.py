@@ -10,6 +10,7 @@ from freshet.changes import Changes, Copy, Snapshot, Weights
 from freshet.formats import decode
 from freshet.grid import Grid
 from freshet.origin import OriginReader
+from freshet.slots import are_shared
 from freshet.succession import EXCERPT, Comparison, Part
 from freshet.table import Precision, Table
 
@@ -39,12 +40,16 @@ class RowsExcerpt:
         ids = self.changes.ids(rows)
         held = origin.read(self.table, ids)
         found = np.fromiter(map(bool, held), np.bool_, len(held))
-        ours = rounded = theirs = weights[found]
-        if found.any():
+        # A new model of raw ids has only its shared row, which may be right while all its other rows would be deleted.
+        if not (found & ~are_shared(ids)).any() and self._has_other_rows(origin):
+            ours = rounded = theirs = weights[:0]
+        elif found.any():
+            ours = weights[found]
             rounded, theirs = _rounded(self.table, grid, ids[found], ours), _decoded(self.table, held)
-        if found.any() or self._has_other_rows(origin):
-            has_grid = self.table.precision is not Precision.EXACT
-            yield Comparison(f"table {self.table.name!r}", self.size, ours, rounded, theirs, is_as_first, has_grid)
+        else:
+            return
+        has_grid = self.table.precision is not Precision.EXACT
+        yield Comparison(f"table {self.table.name!r}", self.size, ours, rounded, theirs, is_as_first, has_grid)
 
     def _has_other_rows(self, origin: OriginReader) -> bool:
         """Ids are listed in the order of their hashes, so the first pages of a large table speak for the rest."""

@@ -51,8 +51,9 @@ class FirstPublish:
         """first_weights has hashes for some of the tables whose training begins now.
 
         Unless it is with_rows, the embeddings' rows wait until they change, and hosts answer from those tables at once.
+        They always answer from a dense table: its one row is whole or is not found.
         """
-        without_rows = [table.name for table in self._share.tables if not with_rows and not table.dense]
+        without_rows = [table.name for table in self._share.tables if table.dense or not with_rows]
         self._open = self._open_tables(self._tables, without_rows, first_weights)
         self._began = self._open.began
 

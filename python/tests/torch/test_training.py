@@ -205,6 +205,7 @@ def test_half_a_step_is_never_published(publisher, reader, eventually):
     users = nn.Embedding.from_pretrained(torch.zeros(ROWS, 8), freeze=False)
     optimizer = Halting(users.parameters())
     with freshet.torch.attach(publisher, optimizer, {"fp32": users}, every=0):
+        eventually(lambda: reader.lookup("fp32", range(ROWS)).found.all())  # Hosts refuse it until then.
 
         def train():
             users(torch.arange(2))

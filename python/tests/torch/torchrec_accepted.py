@@ -111,10 +111,10 @@ def shard(case, **more_options):
     return DistributedModelParallel(model, device=torch.device("cpu"), plan=plan, sharders=[sharder])
 
 
-def output_of(model, case, seed):
+def output_of(model, case, seed, *, apart=1):
     random = torch.Generator().manual_seed(seed)
     lengths = torch.randint(1, 5, (2 * 16,), generator=random)
-    ids = torch.randint(200, (int(lengths.sum()),), generator=random)
+    ids = apart * torch.randint(200, (int(lengths.sum()),), generator=random)
     weights = 5 * torch.rand(len(ids), generator=random) if case.weighted else None
     output = model(torchrec.KeyedJaggedTensor(NAMES[::-1], ids, lengths=lengths, weights=weights))
     values = (output[0] if case.raw_ids else output).values()

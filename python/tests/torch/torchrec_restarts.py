@@ -25,7 +25,7 @@ def train(publisher, model, case, steps, **options):
     with freshet.torchrec.attach(publisher, model, TABLES, extra_rows="delete", **options) as mirror:
         for step in steps:
             with mirror.step():
-                output_of(model, case, step).square().mean().backward()
+                output_of(model, case, step, apart=2**55 if case.raw_ids else 1).square().mean().backward()
     dist.barrier()
 
 
