@@ -67,9 +67,16 @@ class Trainer:
     def check_served(self, reader: freshet.Reader) -> None:
         weights = self.model.sparse_arch.embedding_bag_collection.state_dict()
         ids, deadline = self._shuffle[:2000], time.monotonic() + 300
+
+        def is_served(name: str, rows: torch.Tensor) -> bool:
+            try:
+                return np.array_equal(reader.lookup(name, ids).weights(), rows.half().float())
+            except freshet.UnansweredError:  # until the table's first publish has arrived
+                return False
+
         for name in self._names:
             rows = weights[f"embedding_bags.{name}.weight"].local_shards()[0].tensor[ids]
-            while not np.array_equal(reader.lookup(name, ids).weights(), rows.half().float()):
+            while not is_served(name, rows):
                 if time.monotonic() > deadline:
                     raise SystemExit(f"the region does not have the trainer's rows of {name}")
                 time.sleep(0.2)

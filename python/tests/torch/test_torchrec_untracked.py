@@ -23,13 +23,14 @@ def cluster():
 
 
 @pytest.mark.parametrize("case", ["control", "managed_collisions", "skipped_batch"])
-def test_trained_rows_are_published_or_the_model_is_refused(cluster, reader, tmp_path, case):
+def test_trained_rows_are_published_or_the_model_is_refused(cluster, reader, eventually, tmp_path, case):
     script = Path(__file__).with_name("torchrec_untracked.py")
     loopback = {**os.environ, "OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo0" if sys.platform == "darwin" else "lo"}
     ended = subprocess.run([sys.executable, script, case, tmp_path, *cluster.origin_addresses], env=loopback)
     if ended.returncode == REFUSED and case == "managed_collisions":
         return
     assert ended.returncode == 0
+    eventually(lambda: all(reader.lookup(name, range(200)).found.all() for name in ("one", "two")))
     trained, deadline = torch.load(tmp_path / "trained.pt"), time.monotonic() + 15
     while True:
         wrong = {

@@ -62,7 +62,10 @@ def copied(monkeypatch):
 
 
 def is_served(reader, items):
-    return torch.equal(torch.from_numpy(reader.lookup("items", IDS).weights()), items.weight)
+    try:
+        return torch.equal(torch.from_numpy(reader.lookup("items", IDS).weights()), items.weight)
+    except freshet.UnansweredError:  # until the table's first publish has arrived
+        return False
 
 
 def expect_served(reader, items, meanwhile):

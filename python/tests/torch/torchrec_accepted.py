@@ -121,6 +121,18 @@ def output_of(model, case, seed, *, apart=1):
     return values if case.poolings else torch.cat([each.values() for each in values])
 
 
+def wait_until_loaded(reader, tables):
+    """Hosts refuse a table until its first publish has arrived."""
+    deadline = time.monotonic() + 60
+    while True:
+        try:
+            return [reader.lookup(table, range(200)) for table in tables]
+        except freshet.UnansweredError as error:
+            if "still being loaded" not in str(error) or time.monotonic() > deadline:
+                raise
+            time.sleep(0.05)
+
+
 def compare(case, publisher, reader):
     trained, tables = shard(case), {name: name for name in NAMES}
     if case.refusal:
@@ -139,6 +151,7 @@ def compare(case, publisher, reader):
                 output_of(trained, case, 2 * step + dist.get_rank()).sin().mean().backward()
         with torch.no_grad():
             wanted, deadline = output_of(trained.eval(), case, 0), time.monotonic() + 60
+        wait_until_loaded(reader, NAMES)
         while not torch.allclose(output_of(served, case, 0), wanted, atol=1e-5):  # before any flush
             assert time.monotonic() < deadline, case
             time.sleep(0.05)

@@ -11,6 +11,7 @@ import torchrec
 from torchrec.distributed import DistributedModelParallel, sharding_plan
 from torchrec.distributed.embeddingbag import EmbeddingBagCollectionSharder
 from torchrec.distributed.types import EmbeddingModuleShardingPlan, ShardingPlan
+from torchrec_accepted import wait_until_loaded
 from torchrec_untracked import ROWS, Model
 
 import freshet.mirror
@@ -34,6 +35,7 @@ def train(mirror, sharded):
 
 def wait_until_served(reader, model):
     deadline = time.monotonic() + 60
+    wait_until_loaded(reader, TABLES)
     for key, weight in model.sparse.state_dict().items():
         for shard in weight.local_shards():
             while not np.array_equal(reader.lookup(key.split(".")[-2], range(ROWS)).weights(), shard.tensor):
