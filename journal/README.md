@@ -14,6 +14,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Leads in restores and releases that were no loss](leads-in-restores.md)
 - [Origin nodes agree on the time](agreed-time.md)
 - [Releases](releases.md)
+- [A table is whole only on a receipt](receipts.md)
 - [A switch never rests on an old word](switches.md)
 - [Proving a release again after an override](proving-releases-after-an-override.md)
 - [What the fixes cost on the hot paths](what-correctness-costs.md)
@@ -70,6 +71,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Regions and links change without a restart](regions-without-a-restart.md)
 - [A sick origin node judges itself](a-sick-origin-node.md)
 - [A slow origin machine](a-slow-origin-machine.md)
+- [An overtaken row never lands](late-writes.md)
+- [Room to rebuild the path of a row](room-for-the-data-path.md)
 - [Retries, order and fences are decided when an entry is applied](safe-retries.md)
 - [Comparing the origin's members](comparing-the-members.md)
 
