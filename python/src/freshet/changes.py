@@ -13,7 +13,7 @@ from freshet.arrays import Ids, Positions, as_ids
 from freshet.batch import Batch
 from freshet.formats import decode
 from freshet.grid import Grid
-from freshet.slots import EMPTY, Reassignment, SlotMap
+from freshet.slots import EMPTY, Reassignment, SlotMap, are_shared
 from freshet.table import Table
 
 #: About the most weights that are copied, compared or published at a time.
@@ -142,7 +142,7 @@ class Changes:
         return np.arange(0, rows, max(-(-rows // count), 1))
 
     def answers_for(self, ids: Ids, rows: int) -> NDArray[np.bool_]:
-        """Which of the ids are this shard's to publish."""
+        """Which of the ids are this shard's to publish, apart from a shared row."""
         return (ids >= self._first_id) & (ids < self._first_id + rows)
 
     @property
@@ -270,7 +270,7 @@ class SlotChanges(Changes):
         return taken[super().spread_rows(len(taken), count)]
 
     def answers_for(self, ids: Ids, rows: int) -> NDArray[np.bool_]:
-        return np.asarray(self._space.keepers(ids) == self._shard)
+        return np.asarray((self._space.keepers(ids) == self._shard) & ~are_shared(ids))
 
     @property
     def looks_for_extra_rows(self) -> bool:
