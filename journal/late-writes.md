@@ -27,6 +27,8 @@ Yielding by version has one blind spot: in a rounded table, a write of the same 
 - **The clients paused for 25 to 200 ms after each refusal.** A refusal for overtaking has waited for the log already, so it cannot spin. Both clients now send again at once.
 - **The index first took its buckets from a key's low bits,** which pick the partition, and so are alike within a group. That was seen by reading.
 
+Two more faults were found by [testing it](tries-against-late-writes-and-switches.md): [700](bugs/700-yielded-row-before-its-writers-earlier-batch.md) and [701](bugs/701-deletes-starve-a-far-writer.md).
+
 ## Costs
 
 Go clients published one row in a loop for 4 s, to three origin nodes in their own process, on three busy cores. The figures are acknowledged publishes, in three runs of each side, taken in turns.
@@ -44,7 +46,6 @@ So writers that truly share rows lose about 40%, and the far one half, since it 
 ## What is left
 
 - A plain `Publish` without `lifetime_ms` can land until its expiry. The same bytes arrive whether it was sent long ago or just now.
-- A writer whose row another deletes during every round trip is refused each time.
 - A read counts for its whole table. A writer that is opened and reads only a few rows makes the others' requests in flight go twice, once.
 
 ## Tests

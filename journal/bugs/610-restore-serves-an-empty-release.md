@@ -15,4 +15,4 @@
 | Complete, and then promote | Not built. After an interruption between the two, the release would look as if an operator had chosen not to promote it. |
 
 An older export does not say which release was live. If the live one is empty and the export has just one other, that is served, and with several the import fails after publishing all rows.
-If such an export has rows of `base` too, two clusters that served different releases wrote the same files, so the import only warns, as before. A salvage records no live release either.
+If such an export has rows of `base` too, two clusters that served different releases wrote the same files, so the import cannot choose. It [fails](702-restore-leaves-the-wrong-release-live.md) then, as that of a salvage does.

@@ -682,3 +682,6 @@ One file each. Those with a number were found by reviews of the promises, and th
 - [A wrapper that calls no hook can be published half way through its step](wrapper-without-hooks.md)
 - [The members' comparison left out the writers](writers-not-compared.md)
 - 640: [A tunnel's headers were in no budget](640-tunnel-headers.md)
+- 700: [A yielded row was ordered before its writer's earlier batch](700-yielded-row-before-its-writers-earlier-batch.md)
+- 701: [Deletes of a shared row starved a far writer](701-deletes-starve-a-far-writer.md)
+- 702: [A restore that could not switch left the wrong release live, and succeeded](702-restore-leaves-the-wrong-release-live.md)
