@@ -42,6 +42,8 @@ class Table:
     precision: Precision = field(default=Precision.EXACT, compare=False)
     #: Whether the release is only the default, which nobody chose. The cluster then refuses it unless it is live.
     by_default: bool = field(default=False, compare=False, repr=False)
+    #: What the mirror that has filled the table says of its module, as last heard. Only freshet.torch reads it.
+    options: bytes = field(default=b"", compare=False, repr=False)
 
     @property
     def release(self) -> str:
@@ -101,6 +103,7 @@ def tables_of(description: DescribeResponse) -> dict[str, Table]:
             table.dimension,
             table.retired,
             Precision(table.precision or Precision.EXACT),
+            options=table.options,
         )
         for table in description.tables
     }

@@ -185,7 +185,6 @@ def test_a_ranker_takes_no_tower_from_a_trainer_that_has_changed_its_options(
     eventually(lambda: scores_alike(reader, copy.deepcopy(old), old, IDS[None]))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the record of options travels with a tower")
 def test_other_options_are_refused_for_a_model_with_no_tower(publisher, reader, eventually):
     freshet.torch.attach(publisher, [], {"videos": nn.EmbeddingBag(50, 4, mode="sum")}).close()
     eventually(lambda: reader.lookup("videos", range(50)).found.all())

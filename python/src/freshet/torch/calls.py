@@ -5,6 +5,7 @@ global variable, keeps its old weights or its old release. So these check, as th
 """
 
 import threading
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from freshet.reader import Reader
@@ -18,6 +19,8 @@ class Scope:
     reader: Reader
     #: The Ranker's OldWeights, by which the layers that it has replaced know its calls.
     old_weights: object
+    #: By a table's full name, the facts of all its stand-ins as JSON, or none if a tower's record has been compared.
+    stand_ins: Mapping[str, tuple[str, ...]]
 
 
 class _ThisThread(threading.local):

@@ -9,7 +9,7 @@ from torch import nn
 
 from freshet.reader import Reader
 from freshet.releases import BASE, name_in, release_of
-from freshet.torch import record
+from freshet.torch import record, table_options
 from freshet.torch.connections import reader_named
 from freshet.torch.operator import Source, parse
 from freshet.torch.stand_ins import ConnectedModule
@@ -83,18 +83,29 @@ def check_fit(
         _check_like(reader, reader.in_release(str(previous)), unrecorded, used)
 
 
-def check_options(reader: Reader, modules: Collection[nn.Module], trained: record.Record) -> None:
-    """Compares the stand-ins, also those in exported graphs, with the record that has come with a tower."""
-    described = [(read.release, read.table, json.loads(read.source.facts)) for read in _exported_reads(modules)]
+def check_options(
+    reader: Reader, modules: Collection[nn.Module], records: Collection[record.Record]
+) -> dict[str, tuple[str, ...]]:
+    """Compares the stand-ins, also those in exported graphs, with the towers' records, or else with their receipts.
+
+    A receipt can change while no tower does. So this returns what lookups must compare, as calls.Scope has it.
+    """
+    by_table: dict[str, list[record.Facts]] = {}
+    for read in _exported_reads(modules):
+        by_table.setdefault(name_in(read.release, read.source.table), []).append(json.loads(read.source.facts))
     for part in (part for part in modules if isinstance(part, ConnectedModule)):
         for name, facts in part._facts():
-            described.append((release_of(name_in(part.reader.release, name)), short_name(name), facts))
-    by_table: dict[str, list[record.Facts]] = {}
-    for release, table, facts in described:
-        if table in trained and release == reader.release:
-            by_table.setdefault(table, []).append(facts)
-    for table, stand_ins in by_table.items():
-        record.check_one_matches(table, stand_ins, trained[table])
+            by_table.setdefault(name_in(part.reader.release, name), []).append(facts)
+    for_lookups = {}
+    for name, stand_ins in by_table.items():
+        table = short_name(name)
+        recorded = [each[table] for each in records if table in each and release_of(name) == reader.release]
+        for trained in recorded:
+            record.check_one_matches(table, stand_ins, trained)
+        for_lookups[name] = () if recorded else tuple(map(json.dumps, stand_ins))
+        if not recorded and name in reader._routes.tables:
+            table_options.check(reader._routes.tables[name], for_lookups[name])
+    return for_lookups
 
 
 def _check_like(reader: Reader, previous: Reader, reads: Collection[Read], used: set[str]) -> None:

@@ -21,9 +21,15 @@ def note(reader: Reader, tower: str, trained_with: record.Record) -> None:
     _records.setdefault(reader._discovery, {})[tower] = trained_with
 
 
-def check_stand_in(reader: Reader, table: str, facts: str) -> None:
-    """Raises ValueError if a tower was trained with another module for the table, which has its full name."""
+def check_stand_in(reader: Reader, table: str, facts: str) -> bool:
+    """Raises ValueError if a tower was trained with another module for the table, which has its full name.
+
+    Returns whether any tower's record names the table.
+    """
+    is_named = False
     for tower, trained_with in list(_records.get(reader._discovery, {}).items()):
         name = table.partition("@")[0]
         if name in trained_with and release_of(tower) == release_of(table):
             record.check_one_matches(name, [_parse(facts)], trained_with[name])
+            is_named = True
+    return is_named

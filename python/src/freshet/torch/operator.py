@@ -16,7 +16,7 @@ from freshet.reader import Reader
 from freshet.releases import name_in
 from freshet.rows import Rows
 from freshet.slots import IdSpace
-from freshet.torch import calls, loaded_towers
+from freshet.torch import calls, loaded_towers, table_options
 from freshet.torch.connections import reader_named
 from freshet.torch.exports import is_exported_with_towers
 from freshet.torch.record import Facts
@@ -93,29 +93,32 @@ def _run(ids: list[torch.Tensor], sources: str, connection: str) -> list[torch.T
         inputs.setdefault(source, []).append(index)
     questions = [_Question(source, [ids[index] for index in indices]) for source, indices in inputs.items()]
     reader = reader_named(connection)
-    for source in inputs:
-        if calls.this_thread.scope:
-            calls.check_release(source.table, source.release_under(reader))
-        else:
-            _check_without_a_ranker(reader, source)
+    unchecked = {source.table: stand_ins for source in inputs if (stand_ins := _check_before(reader, source))}
     while True:
         answers = reader.lookup_many({question.source.table: question.ids() for question in questions})
         is_whole = [question.take(answers[question.source.table]) for question in questions]
         if all(is_whole):
             break
+    for table, stand_ins in unchecked.items():
+        table_options.check_answer(reader, answers[table], stand_ins)
     outputs: dict[int, torch.Tensor] = {}
     for question in questions:
         outputs.update(zip(inputs[question.source], question.outputs(), strict=True))
     return [outputs[index] for index in range(len(ids))]
 
 
-def _check_without_a_ranker(reader: Reader, source: Source) -> None:
+def _check_before(reader: Reader, source: Source) -> tuple[str, ...]:
+    """Returns the facts of the stand-ins that must still be compared with the table's receipt."""
+    name = name_in(reader.release, source.table)
+    if scope := calls.this_thread.scope:
+        calls.check_release(source.table, source.release_under(reader))
+        return scope.stand_ins.get(name, (source.facts,))
     if source.needs_ranker:
         raise ValueError(
             f"an export would score the fresh rows of table {source.table!r} with the towers that it was saved with: "
             "put its module() in a freshet.torch.Ranker, and call that"
         )
-    loaded_towers.check_stand_in(reader, name_in(reader.release, source.table), source.facts)
+    return () if loaded_towers.check_stand_in(reader, name, source.facts) else (source.facts,)
 
 
 class _Question:

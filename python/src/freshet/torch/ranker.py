@@ -34,6 +34,7 @@ from freshet.torch.model_copies import ModelCopy, Retired, copy_model, take_sett
 from freshet.torch.modes import redo_eval, tensors_that_modes_may_change, undo_eval
 from freshet.torch.moments import untraced
 from freshet.torch.old_weights import OldWeights, layers_with
+from freshet.torch.record import Record
 from freshet.torch.serving import announce_load, listens_for_loads, load_tower
 from freshet.torch.stand_ins import ConnectedModule
 from freshet.torch.tracing import Trace
@@ -213,15 +214,15 @@ class Ranker(ConnectedModule):
         }
         loaded = {name: tower.version for name, tower in towers.items()}
         template = self._told_of_load(template)
-        records = {name: tower.trained_with for name, tower in towers.items()}
-        for record in records.values():
-            check_options(reader, template.modules, record)
+        records = self._refresher.records | {name: tower.trained_with for name, tower in towers.items()}
+        stand_ins = check_options(reader, template.modules, records.values())
         if moves:
             check_fit(reader, template.modules, records, self._fitting_release)
             self._refresher.call = self._refresher.make_call()
         # A host that is a little behind may have answered the second time.
         if moves or all(version >= self.versions[table] for table, version in loaded.items()):
-            self._serve(template, reader, self.versions | loaded)
+            self._serve(template, calls.Scope(reader, self._refresher.old_weights, stand_ins), self.versions | loaded)
+            self._refresher.records = records
             self._refresher.lifetimes |= {name: tower.lifetime for name, tower in towers.items()}
 
     def _told_of_load(self, template: ModelCopy) -> ModelCopy:
@@ -238,12 +239,12 @@ class Ranker(ConnectedModule):
         self._guard(template)
         return told
 
-    def _serve(self, template: ModelCopy, reader: Reader, versions: dict[str, int]) -> None:
+    def _serve(self, template: ModelCopy, scope: calls.Scope, versions: dict[str, int]) -> None:
         refresher = self._refresher
         fresh = copy_model(template.model, self._written(template.model))
         redo_eval(fresh.model)
         wait_for_gpus(fresh.on_gpus())  # Calls may come on other streams than the one that has loaded it.
-        scope, weights = calls.Scope(reader, refresher.old_weights), tower_tensors(fresh.model, self._paths.values())
+        weights = tower_tensors(fresh.model, self._paths.values())
         # Once this copy has been replaced, and its last call has ended, no call has a right to its layers.
         weakref.finalize(scope, refresher.old_weights.guard, layers_with(weights, fresh.modules)).atexit = False
         if refresher.serving:
@@ -253,7 +254,7 @@ class Ranker(ConnectedModule):
             refresher.serving = fresh, scope
         self._guard(self._template)
         self._template, self.model, refresher.versions = template, fresh.model, versions
-        self._fitting_release = refresher.release = reader.release
+        self._fitting_release = refresher.release = scope.reader.release
 
     def _written(self, model: nn.Module) -> set[torch.Tensor]:
         """The tensors that a call, or a change of mode, may write to."""
@@ -328,6 +329,7 @@ class _Refresher:
         self.versions: dict[str, int] = {}
         #: For each table. An entry is set only once weights that it is true of serve.
         self.lifetimes: dict[str, Lifetime] = {}
+        self.records: dict[str, Record] = {}
         self.release: str | None = None
         self.warned_of: str | None = None  # the last release that could not be moved to
         self.refreshed_at = -math.inf
