@@ -54,9 +54,9 @@ func TestAReleaseWhoseImportWasLostIsNotCompletedUnasked(t *testing.T) {
 	c.restoreAndOverride(backups)
 	c.mustCommand("reopen")
 	c.mustCommand("release", "complete", "v3")
-	c.checkCommandRefused("restored after its import", "release", "complete", "v2")
+	c.checkCommandRefused("restored after it was filled", "release", "complete", "v2")
 	c.mustCommand("import", c.checkpointOf(2, 10, 8), "--release", "v2")
-	c.checkCommandRefused("restored after its import", "release", "complete", "v2")
+	c.checkCommandRefused("restored after it was filled", "release", "complete", "v2")
 	c.mustCommand("import", rest, "--release", "v2")
 	c.mustCommand("release", "complete", "v2", "--force")
 }
@@ -121,6 +121,7 @@ func TestNoRestorePointLiesInsideARescue(t *testing.T) {
 	backups := c.backUpOrigin()
 	c.mustCommand("import", c.checkpointOf(2, 100, 4))
 	c.awaitItemsOnEveryHost("items", 2)
+	c.expectNothingToRepair() // by its end, the relays have reached the import's receipt
 	c.restoreAndOverride(backups)
 	whileClosed := c.awaitRestorePoint()
 	c.mustCommand("import", c.salvageQuarantined(c.Relays["europe"]...))

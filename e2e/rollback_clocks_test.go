@@ -17,6 +17,7 @@ func startWithClocks(t *testing.T) (cluster, originClocks) {
 
 func TestARollbackToWhenALeadersClockWasWrongIsExact(t *testing.T) {
 	c, clocks := startWithClocks(t)
+	c.completeBase()
 	for _, wrongBy := range []time.Duration{-15 * time.Second, time.Hour} {
 		c.must(clocks[0].Set(wrongBy))
 		c.stopAll(c.Origins[0])
@@ -35,6 +36,7 @@ func TestARollbackToWhenALeadersClockWasWrongIsExact(t *testing.T) {
 
 func TestAfterAllClocksWereWrongOnlyTheTimesBeforeAreRestored(t *testing.T) {
 	c, clocks := startWithClocks(t)
+	c.completeBase()
 	trainer := newTrainer(c.publisher("trainer"))
 	c.publishUsers(trainer, 1, hundredUsers(0), nil)
 	wanted, before := trainer.model(), c.awaitRestorePoint()
@@ -63,6 +65,7 @@ func TestAfterAllClocksWereWrongOnlyTheTimesBeforeAreRestored(t *testing.T) {
 
 func TestClocksThatAreSetWhileTheOriginIsDownStopARollbackUntilTheyAreSetBack(t *testing.T) {
 	c, clocks := startWithClocks(t)
+	c.completeBase()
 	restartWrongBy := func(offset time.Duration) {
 		time.Sleep(clocksCompared)
 		c.stopAll(c.Origins...)
