@@ -60,5 +60,5 @@ def _ask_hosts(reader: Reader, rows: Rows) -> bytes:
             description = sheltered(lambda: host.node.describe(_HOST_TIMEOUT).result())  # noqa: B023
             for table in description.tables:
                 if table.name == rows.table.name and table.options:
-                    return table.options
+                    return bytes(table.options)
     return b""
