@@ -20,7 +20,7 @@ IDS = torch.arange(50)
 
 @pytest.fixture
 def cluster():
-    tables = [{"name": name, "format": "fp32", "dimension": 4} for name in ("users", "items")]
+    tables = [{"name": name, "format": "fp32", "dimension": 4} for name in ("users", "videos")]
     with Cluster([*tables, {"name": "tower", "format": "fp32", "dense": True}]) as cluster:
         yield cluster
 
@@ -47,7 +47,7 @@ def model():
 
 def ranker_of(reader):
     served = model()
-    served[0] = freshet.torch.stand_in(reader, "items", served[0])
+    served[0] = freshet.torch.stand_in(reader, "videos", served[0])
     return freshet.torch.Ranker(reader, served, {"tower": served[1]}, every=0.1)
 
 
@@ -55,10 +55,10 @@ def test_no_row_of_an_unfinished_first_publish_is_scored_as_zeros(publisher, rea
     trained = model()
     publisher.publish("tower", [1], np.ones((1, 1), np.float32))  # Hosts serve the tower as soon as it comes.
     with contextlib.ExitStack() as stack, full_link(monkeypatch):
-        stack.enter_context(freshet.torch.attach(publisher, [], {"items": trained[0], "tower": trained[1]}))
+        stack.enter_context(freshet.torch.attach(publisher, [], {"videos": trained[0], "tower": trained[1]}))
         eventually(lambda: freshet.torch.load_dense(reader, "tower", nn.Linear(4, 1)))
         ranker = ranker_of(reader)
-        for call in ranker, freshet.torch.Embedding(reader, "items"):
+        for call in ranker, freshet.torch.Embedding(reader, "videos"):
             with pytest.raises(freshet.FreshetError, match="still being loaded"):
                 call(IDS)
     eventually(lambda: torch.equal(ranker(IDS), trained(IDS)))
@@ -66,17 +66,17 @@ def test_no_row_of_an_unfinished_first_publish_is_scored_as_zeros(publisher, rea
 
 def test_a_table_that_was_whole_serves_through_a_new_attach(publisher, reader, eventually, monkeypatch):
     trained = model()
-    freshet.torch.attach(publisher, [], {"items": trained[0], "tower": trained[1]}).close()
+    freshet.torch.attach(publisher, [], {"videos": trained[0], "tower": trained[1]}).close()
     eventually(lambda: torch.equal(ranker_of(reader)(IDS), trained(IDS)))
     with contextlib.ExitStack() as stack, full_link(monkeypatch):
-        stack.enter_context(freshet.torch.attach(publisher, [], {"items": trained[0], "tower": trained[1]}))
+        stack.enter_context(freshet.torch.attach(publisher, [], {"videos": trained[0], "tower": trained[1]}))
         assert torch.equal(ranker_of(reader)(IDS), trained(IDS))
 
 
 def test_a_table_of_plain_publishes_serves_with_any_options(publisher, reader, eventually):
-    publisher.publish("items", [0], np.ones((1, 4), np.float32))
+    publisher.publish("videos", [0], np.ones((1, 4), np.float32))
     for mode, want in ("sum", 1), ("mean", 0.5):
-        bag = freshet.torch.EmbeddingBag(reader, "items", mode=mode)
+        bag = freshet.torch.EmbeddingBag(reader, "videos", mode=mode)
         eventually(lambda: bag(IDS[None, :2]).eq(want).all())  # noqa: B023
 
 
@@ -87,11 +87,11 @@ class Bags(nn.ModuleList):
 
 def test_a_ranker_that_began_before_its_trainer_never_scores_with_other_options(publisher, reader, eventually):
     """It has no tower. A second stand-in that reads the table in another way is for a tied module."""
-    mean, summed = (freshet.torch.EmbeddingBag(reader, "items", mode=mode) for mode in ("mean", "sum"))
+    mean, summed = (freshet.torch.EmbeddingBag(reader, "videos", mode=mode) for mode in ("mean", "sum"))
     wrong, tied = (freshet.torch.Ranker(reader, Bags(bags), {}, every=3600) for bags in ([mean], [mean, summed]))
     trained = nn.EmbeddingBag(50, 4, mode="sum")
-    freshet.torch.attach(publisher, [], {"items": trained}).close()
-    eventually(lambda: reader.lookup("items", IDS).found.all())
+    freshet.torch.attach(publisher, [], {"videos": trained}).close()
+    eventually(lambda: reader.lookup("videos", IDS).found.all())
     for ranker in wrong, copy.deepcopy(wrong):
         with pytest.raises(ValueError, match="mode='mean', and its trainer mode='sum'"):
             ranker(IDS[None])
@@ -103,10 +103,10 @@ def test_a_collection_in_another_order_is_refused_for_a_model_with_no_tower(publ
     def bags(*names):
         return torchrec.EmbeddingBagCollection([torchrec.EmbeddingBagConfig(50, 4, name=name) for name in names])
 
-    trained = bags("users", "items")
-    features = torchrec.KeyedJaggedTensor(["users", "items"], IDS[:2], lengths=torch.ones(2, dtype=torch.long))
-    freshet.torchrec.attach(publisher, trained, {"users": "users", "items": "items"}).close()
-    served = freshet.torchrec.stand_in(reader, bags("users", "items"))
+    trained = bags("users", "videos")
+    features = torchrec.KeyedJaggedTensor(["users", "videos"], IDS[:2], lengths=torch.ones(2, dtype=torch.long))
+    freshet.torchrec.attach(publisher, trained, {"users": "users", "videos": "videos"}).close()
+    served = freshet.torchrec.stand_in(reader, bags("users", "videos"))
     eventually(lambda: torch.equal(served(features).values(), trained(features).values()))
     with pytest.raises(ValueError, match="place_in_collection"):
-        freshet.torchrec.stand_in(reader, bags("items", "users"))(features)
+        freshet.torchrec.stand_in(reader, bags("videos", "users"))(features)

@@ -104,7 +104,7 @@ def check_options(
             record.check_one_matches(table, stand_ins, trained)
         for_lookups[name] = () if recorded else tuple(map(json.dumps, stand_ins))
         if not recorded and name in reader._routes.tables:
-            table_options.check(reader._routes.tables[name], for_lookups[name])
+            table_options.check(reader, reader._routes.tables[name], for_lookups[name])
     return for_lookups
 
 

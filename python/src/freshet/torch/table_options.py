@@ -25,40 +25,51 @@ _HOSTS_ASKED, _HOST_TIMEOUT = 3, 0.5
 _without_options: weakref.WeakKeyDictionary[Discovery, set[str]] = weakref.WeakKeyDictionary()
 
 
-def check(table: Table, stand_ins: tuple[str, ...]) -> None:
-    """Raises ValueError unless one of the stand-ins, each given by its facts as JSON, is like the trainer's module."""
-    _check(table.name, table.options, stand_ins)
+def check(reader: Reader, table: Table, stand_ins: tuple[str, ...]) -> None:
+    """Raises ValueError unless one of the stand-ins, each given by its facts as JSON, is like the trainer's module.
+
+    The reader's description can be seconds older than the rows, so a host has the last word before a refusal.
+    """
+    try:
+        _compare(table.name, table.options, stand_ins)
+    except ValueError:
+        reader._doubt.set()
+        options = _ask_a_host(reader, table, partition=0)
+        if options is None or options == table.options:
+            raise
+        _compare(table.name, options, stand_ins)
 
 
 def check_answer(reader: Reader, rows: Rows, stand_ins: tuple[str, ...]) -> None:
     """Like check. But a table's first rows can be served before the reader has heard of their receipt."""
     table = rows.table
-    options = table.options
-    if not options:
-        known = _without_options.setdefault(reader._discovery, set())
-        if table.name in known or not rows.found.any():
-            return
-        if options := _ask_hosts(reader, rows):
-            reader._doubt.set()
-        else:
-            known.add(table.name)
-    _check(table.name, options, stand_ins)
+    if table.options:
+        check(reader, table, stand_ins)
+        return
+    known = _without_options.setdefault(reader._discovery, set())
+    if table.name in known or not rows.found.any():
+        return
+    [partition] = table.partitions(rows.ids[rows.found][:1], len(reader._routes.places))
+    if options := _ask_a_host(reader, table, partition):
+        reader._doubt.set()
+        _compare(table.name, options, stand_ins)
+    else:
+        known.add(table.name)
 
 
 @functools.lru_cache(maxsize=4096)
-def _check(table: str, options: bytes, stand_ins: tuple[str, ...]) -> None:
+def _compare(table: str, options: bytes, stand_ins: tuple[str, ...]) -> None:
     record.check_one_matches(table.partition("@")[0], list(map(json.loads, stand_ins)), record.unpack(options))
 
 
-def _ask_hosts(reader: Reader, rows: Rows) -> bytes:
-    """A host that has served a table's rows has its receipt. If none answers, the relays will tell in a few seconds."""
+def _ask_a_host(reader: Reader, table: Table, partition: int) -> bytes | None:
+    """Returns the table's options, or None if no host of the partition tells. The relays will, in a few seconds."""
     routes = reader._routes
-    [partition] = rows.table.partitions(rows.ids[rows.found][:1], len(routes.places))
-    hosts = [host for host in routes.holders[routes.places[partition]] if host.answered and not host.is_silent()]
-    for host in hosts[:_HOSTS_ASKED]:
+    hosts = [host for host in routes.holders[routes.places[partition]] if host.ready and not host.is_silent()]
+    for host in sorted(hosts, key=lambda host: not host.answered)[:_HOSTS_ASKED]:
         with contextlib.suppress(grpc.RpcError, ValueError):  # The latter if its connection has just been closed.
             description = sheltered(lambda: host.node.describe(_HOST_TIMEOUT).result())  # noqa: B023
-            for table in description.tables:
-                if table.name == rows.table.name and table.options:
-                    return bytes(table.options)
-    return b""
+            for described in description.tables:
+                if described.name == table.name and not described.loading:
+                    return bytes(described.options)
+    return None
