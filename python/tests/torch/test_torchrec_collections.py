@@ -28,8 +28,9 @@ TABLES = {"users": (8, ["a", "b"]), "cities": (8, ["c"]), "videos": (16, ["d"]),
 NAMES = {name: name for name in TABLES}
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def cluster():
+    """Each test has its own, since a table's receipt keeps the options of the last collection that was mirrored."""
     dimensions = {name: dimension for name, (dimension, _) in TABLES.items()} | {"shops": 8}
     with Cluster([{"name": name, "format": "fp32", "dimension": dimensions[name]} for name in dimensions]) as cluster:
         yield cluster

@@ -1,5 +1,6 @@
 """A ranker that is a TorchRec trainer's own code, unsharded and with stand-ins, scores as the trainer does."""
 
+import contextlib
 import subprocess
 import sys
 
@@ -95,8 +96,10 @@ def test_each_remedy_gives_the_trainers_scores(publisher, reader, eventually, na
     batch = torchrec.KeyedJaggedTensor(NAMES, torch.randint(50, (24,)), lengths=torch.full((12,), 2))
 
     def check():
-        freshet.torch.load_dense(reader, "tower", ranker.tower)
-        return torch.allclose(ranker(batch), trained(batch), atol=1e-6)
+        with contextlib.suppress(ValueError):  # The host may have the receipt of the last test's mirror still.
+            freshet.torch.load_dense(reader, "tower", ranker.tower)
+            return torch.allclose(ranker(batch), trained(batch), atol=1e-6)
+        return False
 
     with torch.no_grad():
         eventually(check)
