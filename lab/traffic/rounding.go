@@ -12,6 +12,8 @@ type table struct {
 	precision precision.Precision
 	dense     bool
 	dimension int
+	// seed is what the cluster mixes into its ids.
+	seed uint64
 }
 
 // batchRows returns the most rows that one publish takes.
@@ -31,23 +33,23 @@ func describeTables(options Options) (map[string]table, error) {
 		if err != nil {
 			return nil, err
 		}
-		tables[spec.Name] = table{format: format, precision: options.Precision.For(spec.Format), dense: spec.Dense, dimension: spec.Dimension}
+		tables[spec.Name] = table{
+			format: format, precision: options.Precision.For(spec.Format), dense: spec.Dense, dimension: spec.Dimension,
+			seed: seedOf(client.Table{Name: spec.Name, Format: format, Dimension: spec.Dimension}),
+		}
 	}
 	return tables, nil
 }
 
 // checkRounding records what the trainer's client made of a batch, and checks it against the true weights.
 func (t *Traffic) checkRounding(b *batch, rounded Rounded) {
-	table := t.tables[b.Table]
-	if err := table.precision.CheckStep(rounded.Step, t.model.RMS(b.rows[0]), table.dense); err != nil {
-		t.violate(tally.Precision, "table %s had %v", b.Table, err)
+	table := t.tables[b.table]
+	if err := table.precision.CheckStep(rounded.Step, t.model.RMS(b.row(0)), table.dense); err != nil {
+		t.violate(tally.Precision, "table %s had %v", b.table, err)
 	}
 	var decoded []float32
-	for i, row := range b.rows {
-		if !t.record.Judges(row) {
-			continue
-		}
-		weights, value := b.Changes[i].Weights, rounded.Values[i]
+	for i, row := range b.judged {
+		weights, value := b.content.Changes[i].Weights, rounded.Values[i]
 		t.record.Send(row, value)
 		if weights == nil {
 			continue
@@ -58,9 +60,9 @@ func (t *Traffic) checkRounding(b *batch, rounded Rounded) {
 			t.violate(tally.Precision, "%s was published with %v", t.describe(row), err)
 		}
 	}
-	if table.rounds() && !b.Bulk {
+	if table.rounds() && !b.content.Bulk {
 		meanStep := rounded.Step * (1 - rounded.FinerShare/2)
-		t.update(func(r *tally.Result) { r.Rounded(b.Table, t.now(), len(b.rows), meanStep) })
+		t.update(func(r *tally.Result) { r.Rounded(b.table, t.now(), b.size(), meanStep) })
 	}
 }
 
