@@ -96,10 +96,8 @@ def test_each_remedy_gives_the_trainers_scores(publisher, reader, eventually, na
     batch = torchrec.KeyedJaggedTensor(NAMES, torch.randint(50, (24,)), lengths=torch.full((12,), 2))
 
     def check():
-        with contextlib.suppress(ValueError):  # The host may have the receipt of the last test's mirror still.
-            freshet.torch.load_dense(reader, "tower", ranker.tower)
-            return torch.allclose(ranker(batch), trained(batch), atol=1e-6)
-        return False
+        freshet.torch.load_dense(reader, "tower", ranker.tower)
+        return torch.allclose(ranker(batch), trained(batch), atol=1e-6)
 
     with torch.no_grad():
         eventually(check)
@@ -158,8 +156,10 @@ def test_a_checkpoint_whose_columns_sharding_has_moved_is_refused_or_scores_alik
     subprocess.run([*command, "--any-column-order"], check=True)
 
     def scores_alike():
-        freshet.torch.load_dense(reader, "tower", ranker.tower)
-        return torch.allclose(ranker(batch), trained(batch), atol=1e-6)
+        with contextlib.suppress(ValueError):  # The host may have the receipt of the last test's mirror still.
+            freshet.torch.load_dense(reader, "tower", ranker.tower)
+            return torch.allclose(ranker(batch), trained(batch), atol=1e-6)
+        return False
 
     with torch.no_grad():
         eventually(scores_alike)
