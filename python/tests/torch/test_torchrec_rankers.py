@@ -139,6 +139,7 @@ def test_raw_ids_are_found_when_only_one_table_must_be_asked_again(publisher, re
     eventually(check)
 
 
+@pytest.mark.usefixtures("publisher")  # It empties the tables. An import that keeps other rows keeps their options.
 def test_a_checkpoint_whose_columns_sharding_has_moved_is_refused_or_scores_alike(
     cluster, reader, eventually, tmp_path
 ):
