@@ -111,14 +111,26 @@ def shard(case, **more_options):
     return DistributedModelParallel(model, device=torch.device("cpu"), plan=plan, sharders=[sharder])
 
 
-def output_of(model, case, seed):
+def output_of(model, case, seed, *, apart=1):
     random = torch.Generator().manual_seed(seed)
     lengths = torch.randint(1, 5, (2 * 16,), generator=random)
-    ids = torch.randint(200, (int(lengths.sum()),), generator=random)
+    ids = apart * torch.randint(200, (int(lengths.sum()),), generator=random)
     weights = 5 * torch.rand(len(ids), generator=random) if case.weighted else None
     output = model(torchrec.KeyedJaggedTensor(NAMES[::-1], ids, lengths=lengths, weights=weights))
     values = (output[0] if case.raw_ids else output).values()
     return values if case.poolings else torch.cat([each.values() for each in values])
+
+
+def wait_until_loaded(reader, tables):
+    """Hosts refuse a table until its first publish has arrived."""
+    deadline = time.monotonic() + 60
+    while True:
+        try:
+            return [reader.lookup(table, range(200)) for table in tables]
+        except freshet.UnansweredError as error:
+            if "still being loaded" not in str(error) or time.monotonic() > deadline:
+                raise
+            time.sleep(0.05)
 
 
 def compare(case, publisher, reader):
@@ -139,6 +151,7 @@ def compare(case, publisher, reader):
                 output_of(trained, case, 2 * step + dist.get_rank()).sin().mean().backward()
         with torch.no_grad():
             wanted, deadline = output_of(trained.eval(), case, 0), time.monotonic() + 60
+        wait_until_loaded(reader, NAMES)
         while not torch.allclose(output_of(served, case, 0), wanted, atol=1e-5):  # before any flush
             assert time.monotonic() < deadline, case
             time.sleep(0.05)
