@@ -310,8 +310,8 @@ def test_a_served_model_can_be_compiled_or_cast(publisher, reader, eventually, p
 @pytest.mark.parametrize("include_last_offset", [False, True])
 def test_the_bag_stands_in_for_pytorchs(publisher, reader, eventually, mode, padding_idx, include_last_offset):
     options = {"mode": mode, "padding_idx": padding_idx, "include_last_offset": include_last_offset}
-    real, stand_in = nn.EmbeddingBag(10, 8, **options), freshet.torch.EmbeddingBag(reader, "items", **options)
-    publisher.publish("items", torch.arange(10), real.weight)
+    real, stand_in = nn.EmbeddingBag(10, 8, **options), freshet.torch.EmbeddingBag(reader, "users", **options)
+    publisher.publish("users", torch.arange(10), real.weight)
     ids, offsets = torch.tensor([5, 3, 5, 1, 3, 7]), torch.tensor([0, 0, 3, 4, 6])
     weights = torch.rand(6) if mode == "sum" else None
     eventually(lambda: torch.allclose(stand_in(ids, offsets, weights), real(ids, offsets, weights), atol=1e-6))
