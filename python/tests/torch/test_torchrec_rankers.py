@@ -1,5 +1,6 @@
 """A ranker that is a TorchRec trainer's own code, unsharded and with stand-ins, scores as the trainer does."""
 
+import contextlib
 import subprocess
 import sys
 
@@ -138,6 +139,7 @@ def test_raw_ids_are_found_when_only_one_table_must_be_asked_again(publisher, re
     eventually(check)
 
 
+@pytest.mark.usefixtures("publisher")  # It empties the tables. An import that keeps other rows keeps their options.
 def test_a_checkpoint_whose_columns_sharding_has_moved_is_refused_or_scores_alike(
     cluster, reader, eventually, tmp_path
 ):
@@ -155,8 +157,10 @@ def test_a_checkpoint_whose_columns_sharding_has_moved_is_refused_or_scores_alik
     subprocess.run([*command, "--any-column-order"], check=True)
 
     def scores_alike():
-        freshet.torch.load_dense(reader, "tower", ranker.tower)
-        return torch.allclose(ranker(batch), trained(batch), atol=1e-6)
+        with contextlib.suppress(ValueError):  # The host may have the receipt of the last test's mirror still.
+            freshet.torch.load_dense(reader, "tower", ranker.tower)
+            return torch.allclose(ranker(batch), trained(batch), atol=1e-6)
+        return False
 
     with torch.no_grad():
         eventually(scores_alike)
