@@ -49,7 +49,7 @@ Dropping only the waiver would have kept the exemption, but could leave the only
 - **One dead relay holds up every cold start,** until an operator resumes or removes it. That widens [bug 134](bugs/134-waits-again-after-a-resume.md).
 - After a resume, a host's version no longer equals the publish's, and reads as the time of the resume. Every upgrade across a feed protocol has one.
 - Going back to the newer folders after a false resume needs an override, once a region has been fed the new era. Its hosts have shown higher versions than those folders have.
-- A lookup does one more comparison for each row.
+- A lookup does one more comparison for each row. `BenchmarkLookup` of 1,000 rows took 471 to 586 µs with it, and 399 to 649 without, in four runs each on busy cores. That can show no cost this small.
 
 `lastingResumes` stays, though the plan was to delete it. An entry that is replayed from a disk must end no later cold start, so the members still have to hear of the operator's word.
 
