@@ -27,7 +27,7 @@ Yielding by version has one blind spot: in a rounded table, a write of the same 
 - **The clients paused for 25 to 200 ms after each refusal.** A refusal for overtaking has waited for the log already, so it cannot spin. Both clients now send again at once.
 - **The index first took its buckets from a key's low bits,** which pick the partition, and so are alike within a group. That was seen by reading.
 
-Two more faults were found by [testing it](tries-against-late-writes-and-switches.md): [700](bugs/700-yielded-row-before-its-writers-earlier-batch.md) and [701](bugs/701-deletes-starve-a-far-writer.md).
+Three more faults were found by [testing it](tries-against-late-writes-and-switches.md): [700](bugs/700-yielded-row-before-its-writers-earlier-batch.md), [701](bugs/701-deletes-starve-a-far-writer.md) and [703](bugs/703-yielded-row-was-not-found.md).
 
 ## Costs
 

@@ -131,13 +131,14 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	return columns.Flush()
 }
 
-// warnOfUnservedReleases is for a snapshot that has rows of releases which nobody serves, unless the import has restored the old cluster's choice.
+// warnOfUnservedReleases is for a snapshot that has rows of releases which are still loading, unless the import has restored the old cluster's choice.
+// If a complete release is live nowhere, an operator has chosen so.
 func warnOfUnservedReleases(releases []*freshetv1.Release, outcomes []snapshot.Outcome) {
 	for _, release := range releases {
 		imported := slices.ContainsFunc(outcomes, func(o snapshot.Outcome) bool {
 			return !o.Retired && !o.Switched && catalog.ReleaseOf(o.Table) == release.Name
 		})
-		if imported && len(release.LiveIn) == 0 {
+		if imported && release.State == freshetv1.ReleaseState_RELEASE_STATE_LOADING {
 			fmt.Fprintf(os.Stderr, "freshet: warning: release %s is live in no region, and this import has switched none: "+
 				"if rankers should read it, run `freshet release complete %[1]s` and `freshet release promote %[1]s`\n", release.Name)
 		}

@@ -685,3 +685,4 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 700: [A yielded row was ordered before its writer's earlier batch](700-yielded-row-before-its-writers-earlier-batch.md)
 - 701: [Deletes of a shared row starved a far writer](701-deletes-starve-a-far-writer.md)
 - 702: [A restore that could not switch left the wrong release live, and succeeded](702-restore-leaves-the-wrong-release-live.md)
+- 703: [A write was acknowledged at a version at which its row was not found](703-yielded-row-was-not-found.md)

@@ -101,7 +101,7 @@ func (s *Service) judge(now time.Duration, in *tenure, p *proposal) error {
 	switch {
 	case verdict.Overtaken:
 		p.entry, err = entry.EncodeOpen(s.node.Now(), entry.Stamp{})
-		p.entry, p.joined = group.WithChecksum(p.entry), nil
+		p.entry, p.joined, p.readsRows = group.WithChecksum(p.entry), nil, verdict.NoteAbsent != nil
 	case verdict.Rewrite || verdict.YieldAbove != 0:
 		p.entry, err = amend(p.entry, verdict)
 	}
@@ -112,8 +112,11 @@ func (s *Service) judge(now time.Duration, in *tenure, p *proposal) error {
 		verdict.Answered(0)
 		return err
 	}
-	done := p.done
+	done, rows := p.done, s.ledgers[p.group]
 	p.done = func(outcome ledger.Outcome) {
+		if verdict.NoteAbsent != nil && outcome.Version != 0 {
+			verdict.NoteAbsent(absentRows(rows.View(), parsed))
+		}
 		verdict.Answered(row.Version(outcome.Version))
 		if verdict.Overtaken {
 			outcome = ledger.Outcome{Err: cmp.Or(outcome.Err, errOvertaken)}
@@ -121,6 +124,21 @@ func (s *Service) judge(now time.Duration, in *tenure, p *proposal) error {
 		done(outcome)
 	}
 	return nil
+}
+
+// absentRows returns those rows that a publish writes and that do not exist, or all if the ledger cannot tell.
+func absentRows(view ledger.View, p entry.Publish) (absent []row.Key) {
+	keys, exists := make([]row.Key, p.Writes), make([]bool, p.Writes)
+	for position := range keys {
+		keys[position] = p.Key(position)
+	}
+	readable := view.Values(p.Table, keys, func(i int, value []byte) { exists[i] = len(value) > 0 })
+	for i, key := range keys {
+		if !readable || !exists[i] {
+			absent = append(absent, key)
+		}
+	}
+	return absent
 }
 
 // amend returns a checksummed entry with a verdict in it. It makes the new checksum before it lets go of the old.

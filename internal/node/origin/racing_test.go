@@ -208,3 +208,34 @@ func TestPipelinedWritersGetPastDeletesOfTheirRowAndKeepTheirOrder(t *testing.T)
 		t.Errorf("the near writer: %v", err)
 	}
 }
+
+// Hosts may have said "not found" at every version until the other writer's. So the racer's write cannot be ordered before that one.
+func TestNoWriteIsAcknowledgedAtAVersionAtWhichItsRowWasNotFound(t *testing.T) {
+	other, address := startOrigin(t)
+	service := publishService(t, address)
+	var copies atomic.Int64
+	var notFoundAt atomic.Uint64
+	racer := openWriter(t, address, "racer", delayed(func() {
+		var err error
+		switch copies.Add(1) {
+		case 1:
+			_, err = other.Publish(t.Context(), client.Batch{Table: "items", Deletes: []uint64{1}})
+		case 2:
+			var read *freshetv1.ReadResponse
+			if read, err = service.Read(t.Context(), &freshetv1.ReadRequest{Table: "items", Ids: []uint64{1}}); err == nil {
+				notFoundAt.Store(read.Versions[0])
+				_, err = other.Publish(t.Context(), marked(1, 1))
+			}
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	}))
+	versions, err := racer.Publish(t.Context(), marked(2, 1))
+	if err != nil || copies.Load() < 2 {
+		t.Fatalf("after %d copies: %v", copies.Load(), err)
+	}
+	if mark, version := readMark(t, service, 1); mark != 2 || version != versions[0] {
+		t.Errorf("the racer got version %d, the row was not found at %d, and now has value %d at %d", versions[0], notFoundAt.Load(), mark, version)
+	}
+}

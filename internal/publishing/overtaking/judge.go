@@ -13,6 +13,7 @@
 //
 // So a slow trainer that shares a hot row with a fast one gets through with its second copy, and needs no excuse.
 // A row that another writer has deleted since the refusal causes another refusal, because members drop tombstones at different times.
+// So does a row that did not exist at the refusal and has been created since: hosts have said that it was not found at that version.
 // reservations.go keeps that from going on for ever, and pipelines.go keeps a writer's own requests in order.
 //
 // A writer that reads a table may leave alone the rows that it agrees with, as an import does. So an opening that is followed by a read
@@ -81,6 +82,8 @@ type refusal struct {
 	yieldsUntil time.Duration
 	// version is the one that the log has issued for it, or zero until then.
 	version atomic.Uint64
+	// absent has the rows to be written that did not exist at version. It may be read once version is set.
+	absent []row.Key
 	// forRows says that the second copy may yield rows.
 	forRows bool
 	// excuse, unless nil, lets one copy land behind an opening and a read. It is the Done of an Awaited.
@@ -105,6 +108,8 @@ type Verdict struct {
 	YieldAbove row.Version
 	// Rewrite has the request give new versions even to rows that have its bytes already. Otherwise a second copy could not see that they were written.
 	Rewrite bool
+	// NoteAbsent, unless nil, takes those rows that the request writes and that do not exist at the refusal's version. Call it before Answered.
+	NoteAbsent func([]row.Key)
 	// Answered, unless nil, must be called once with the entry's version, or with zero if it failed. Any goroutine may call it, at any time.
 	Answered func(row.Version)
 }
@@ -151,11 +156,11 @@ func (j *Judge) judge(now time.Duration, r request) (verdict Verdict) {
 	byDeletes := j.deletes.overtook(r, int(r.Writes)) // two deletes of a row have one effect in either order
 	byWrites := j.writes.overtook(r, r.Len())
 	ahead := j.pipelines[r.writer].refusalAhead(r)
-	if byRead || byDeletes || byWrites && !(isSecondCopy && j.mayYield(r, earlier)) || ahead != nil || j.reservations.keepOut(now, r) {
+	byCreation := byWrites && isSecondCopy && j.writes.named(r, earlier.absent, earlier.at)
+	if byRead || byDeletes || byCreation || byWrites && !(isSecondCopy && j.mayYield(r, earlier)) || ahead != nil || j.reservations.keepOut(now, r) {
 		verdict = j.refuse(now, r, earlier, byDeletes || byWrites || ahead != nil && ahead.forRows)
-		until := j.refusals[r.name()].until
-		if !j.reservations.extend(r, until) && byDeletes && isSecondCopy && ahead == nil {
-			j.reservations.add(r, until)
+		if isSecondCopy && ((byDeletes || byCreation) && ahead == nil || j.reservations.of(r) != nil) {
+			j.reservations.hold(r, earlier.absent, j.refusals[r.name()].until)
 		}
 		return verdict
 	}
@@ -209,7 +214,11 @@ func (j *Judge) refuse(now time.Duration, r request, earlier *refusal, forRows b
 		j.pipelines[r.writer] = &pipeline{}
 	}
 	j.pipelines[r.writer].note(now, r.Sequence, next)
-	return Verdict{Overtaken: true, Answered: func(version row.Version) { next.version.Store(uint64(version)) }}
+	verdict := Verdict{Overtaken: true, Answered: func(version row.Version) { next.version.Store(uint64(version)) }}
+	if next.forRows {
+		verdict.NoteAbsent = func(absent []row.Key) { next.absent = absent }
+	}
+	return verdict
 }
 
 // BeginRead notes that a table's rows are about to be read. Once the result has been waited for,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/entry"
 )
@@ -150,5 +151,33 @@ func TestWritersThatWaitForEachOthersDeletesGoByAge(t *testing.T) {
 	}
 	if a.published+b.published != 2 {
 		t.Errorf("the writers have landed %d and %d batches", a.published, b.published)
+	}
+}
+
+// The slow writer has 100 new rows, and the other creates one more of them during each round trip.
+func TestASlowTrainerNeverYieldsToTheCreationOfARowAndIsNotStarvedByIt(t *testing.T) {
+	r := newRacetrack()
+	request, created := publishOf("slow", 1, writes(items, run(0, 100)...)), map[row.Key]bool{}
+	for id := uint64(0); ; id++ {
+		r.now += time.Millisecond
+		sent := r.now
+		wasCreated := !r.send("fast", writes(items, id))().Overtaken
+		created[publishOf("fast", 1, writes(items, id)).Key(0)] = wasCreated
+		r.now += 50 * time.Millisecond
+		verdict := r.Admit(r.now, request, sent)
+		if verdict.Overtaken != wasCreated || id > 2 {
+			t.Fatalf("copy %d got %+v, and the other's row was created: %v", id+1, verdict, wasCreated)
+		}
+		if !verdict.Overtaken {
+			return
+		}
+		var absent []row.Key
+		for position := range request.Len() {
+			if key := request.Key(position); !created[key] {
+				absent = append(absent, key)
+			}
+		}
+		verdict.NoteAbsent(absent)
+		verdict.Answered(row.Version(id + 1))
 	}
 }

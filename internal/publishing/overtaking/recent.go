@@ -120,7 +120,15 @@ func (rs *recentRows) dropOldest() {
 }
 
 // overtook reports whether another writer may have named one of a request's first rows since it was sent.
-func (rs *recentRows) overtook(r request, rows int) bool {
+func (rs *recentRows) overtook(r request, rows int) bool { return rs.search(r, rows, r.Key) }
+
+// named reports whether another writer may have named one of some rows of a request's table since a time.
+func (rs *recentRows) named(r request, keys []row.Key, since time.Duration) bool {
+	r.sent = since
+	return rs.search(r, len(keys), func(i int) row.Key { return keys[i] })
+}
+
+func (rs *recentRows) search(r request, rows int, keyAt func(int) row.Key) bool {
 	if rows == 0 {
 		return false
 	}
@@ -128,16 +136,16 @@ func (rs *recentRows) overtook(r request, rows int) bool {
 		if s.writers.at < r.sent {
 			return false
 		}
-		if s.writers.overtook(r) && s.overtook(r, rows) {
+		if s.writers.overtook(r) && s.overtook(r, rows, keyAt) {
 			return true
 		}
 	}
 	return rs.forgotten[r.Table].overtook(r)
 }
 
-func (s *segment) overtook(r request, rows int) bool {
+func (s *segment) overtook(r request, rows int, keyAt func(int) row.Key) bool {
 	for position := range rows {
-		key := r.Key(position)
+		key := keyAt(position)
 		for link := s.newest[bucketOf(key)]; link != 0; link = s.earlier[link-1] {
 			if s.keys[link-1] != key {
 				continue

@@ -1,8 +1,8 @@
 package overtaking
 
-// A copy cannot yield to a delete, so a writer that deleted its row during every round trip would keep it out for good.
-// A request that a delete has kept out of a second try therefore reserves its rows. Other writers' deletes of them
-// are refused until its next copy has been admitted, or is no longer expected. The oldest reservation waits for no other.
+// A copy cannot yield to a delete or to the creation of a row, so a writer that did either during every round trip would keep it out for good.
+// A request that is kept out of a second try in that way therefore reserves its rows. Requests of other writers that would delete or
+// create one are refused until its next copy has been admitted, or is no longer expected. The oldest reservation waits for no other.
 
 import (
 	"slices"
@@ -14,14 +14,15 @@ import (
 type reservation struct {
 	holder requestName
 	table  row.Table
-	keys   map[row.Key]bool
-	until  time.Duration
+	// isAbsent has every row that the holder writes.
+	isAbsent map[row.Key]bool
+	until    time.Duration
 }
 
 // reservations are oldest first.
 type reservations []*reservation
 
-// keepOut reports whether a request deletes a row of another writer's reservation that is older than its own.
+// keepOut reports whether a request deletes or creates a row of another writer's reservation that is older than its own.
 func (rs reservations) keepOut(now time.Duration, r request) bool {
 	for _, held := range rs {
 		if held.holder == r.name() {
@@ -30,8 +31,8 @@ func (rs reservations) keepOut(now time.Duration, r request) bool {
 		if held.holder.writer == r.writer || held.table != r.Table || now >= held.until {
 			continue
 		}
-		for position := int(r.Writes); position < r.Len(); position++ {
-			if held.keys[r.Key(position)] {
+		for position := range r.Len() {
+			if isAbsent, isHeld := held.isAbsent[r.Key(position)]; isAbsent || isHeld && position >= int(r.Writes) {
 				return true
 			}
 		}
@@ -39,22 +40,28 @@ func (rs reservations) keepOut(now time.Duration, r request) bool {
 	return false
 }
 
-// extend has a request's reservation last until a time, and reports whether it has one.
-func (rs reservations) extend(r request, until time.Duration) bool {
-	i := slices.IndexFunc(rs, func(held *reservation) bool { return held.holder == r.name() })
-	if i >= 0 {
-		rs[i].until = until
+// of returns a request's reservation, or nil.
+func (rs reservations) of(r request) *reservation {
+	if i := slices.IndexFunc(rs, func(held *reservation) bool { return held.holder == r.name() }); i >= 0 {
+		return rs[i]
 	}
-	return i >= 0
+	return nil
 }
 
-// add reserves the rows that a request writes.
-func (rs *reservations) add(r request, until time.Duration) {
-	keys := make(map[row.Key]bool, r.Writes)
-	for position := range int(r.Writes) {
-		keys[r.Key(position)] = true
+// hold reserves the rows that a request writes, of which some did not exist. A reservation that it has already keeps its age.
+func (rs *reservations) hold(r request, absent []row.Key, until time.Duration) {
+	held := rs.of(r)
+	if held == nil {
+		held = &reservation{holder: r.name(), table: r.Table, isAbsent: make(map[row.Key]bool, r.Writes)}
+		*rs = append(*rs, held)
 	}
-	*rs = append(*rs, &reservation{holder: r.name(), table: r.Table, keys: keys, until: until})
+	held.until = until
+	for position := range int(r.Writes) {
+		held.isAbsent[r.Key(position)] = false
+	}
+	for _, key := range absent {
+		held.isAbsent[key] = true
+	}
 }
 
 func (rs *reservations) release(r request) {
