@@ -29,7 +29,6 @@ type runCommand struct {
 	JudgeOneIn   *int           `group:"Model" placeholder:"1" help:"Judge the answers for only one row in so many, and compare all rows at the end."`
 	Trainers     *int           `group:"Model" placeholder:"1" help:"How many trainers share the rows, in a scenario that has publish_every."`
 	PublishEvery *scenario.Span `group:"Model" placeholder:"'1s real'" help:"How often each trainer takes a step and publishes it."`
-	Ramp         *scenario.Span `group:"Model" placeholder:"0s" help:"Over how much time the rate of such trainers rises from nothing."`
 	WarmUp       *scenario.Span `group:"Model" placeholder:"30m" help:"Model time before measuring starts."`
 	Measure      *scenario.Span `group:"Model" placeholder:"30m" help:"Model time measured."`
 	Format       *string        `group:"Model" placeholder:"bf16" help:"Serve the same rows as fp32, fp16, bf16 or int8, on links of the same bits a second."`
@@ -133,7 +132,6 @@ func (c *runCommand) override(s *scenario.Setting) {
 	assign(&s.JudgeOneIn, c.JudgeOneIn)
 	assign(&s.Trainers, c.Trainers)
 	assign(&s.PublishEvery, c.PublishEvery)
-	assign(&s.Ramp, c.Ramp)
 	assign(&s.Folders, c.Folders)
 	assign(&s.WarmUp, c.WarmUp)
 	assign(&s.Measure, c.Measure)

@@ -34,8 +34,6 @@ type Setting struct {
 	// the rows that it wrote. Otherwise one trainer hands over each model second's rows.
 	PublishEvery Span `json:"publish_every,omitzero" yaml:"publish_every"`
 	Trainers     int  `json:"trainers"`
-	// Ramp is the part of the warm-up over which a crowd's rate rises evenly from nothing.
-	Ramp Span `json:"ramp,omitzero"`
 	// Readers is how many clients share each region's lookups.
 	Readers int `json:"readers"`
 	// LookupDeadline, if set, is the real time that they give a lookup, in place of 2 seconds.
@@ -172,7 +170,6 @@ func (s Setting) check() error {
 		require(s.System != Redis || s.JudgeOneIn == 1, "Redis has no versions, so every row must be judged"),
 		require(s.Trainers >= 1 && s.Trainers <= mostTrainers, fmt.Sprintf("trainers must be from 1 to %d", mostTrainers)),
 		require(s.Trainers == 1 || s.PublishEvery.Length > 0, "several trainers need publish_every, such as '1s real'"),
-		require(s.Ramp.Length == 0 || s.PublishEvery.Length > 0 && s.Ramp.Model(s) <= s.WarmUp.Model(s), "a ramp needs publish_every, and must end within the warm-up"),
 		require(s.Readers >= 1 && s.LookupDeadline >= 0, "readers and lookup_deadline must be above 0"),
 		require(s.System != Redis || s.Trainers == 1 && s.Readers == 1, "Redis runs only with one trainer, and one reader in each region"),
 		require(s.Shaper >= 1, "shaper must be at least 1"),

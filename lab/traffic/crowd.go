@@ -21,7 +21,7 @@ type step struct {
 // trainInCrowd has each trainer take a step once in every period, and publish the rows of that step.
 // The trainers' turns are spread evenly over the period.
 func (t *Traffic) trainInCrowd(ctx context.Context, length time.Duration) {
-	crowd, count := t.model.NewCrowd(len(t.outboxes), t.options.Ramp), len(t.outboxes)
+	crowd, count := t.model.NewCrowd(len(t.outboxes)), len(t.outboxes)
 	steps := make([]chan step, count)
 	var trainers sync.WaitGroup
 	defer trainers.Wait()

@@ -44,8 +44,6 @@ type Options struct {
 	// publishes it. The result then has the flow of their writes. Otherwise one trainer hands over each second's rows.
 	PublishEvery time.Duration
 	Trainers     int
-	// Ramp is the time over which a crowd's rate rises evenly from nothing.
-	Ramp time.Duration
 	// CountByGroup, if set, is the cluster's shape. A crowd's flow then says which Raft groups acknowledged the rows.
 	CountByGroup Shape
 	// JudgeOneIn, if above one, has only that part of the rows judged, which then stands for all in the figures.

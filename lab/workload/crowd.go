@@ -14,7 +14,6 @@ import (
 type Crowd struct {
 	model *Model
 	dice  *dice
-	ramp  time.Duration
 	// waiting has, for each trainer, the writes that have been drawn since its last step.
 	waiting [][]write
 }
@@ -25,9 +24,9 @@ type write uint64
 func (w write) row() int  { return int(w >> 32) }
 func (w write) rank() int { return int(uint32(w)) }
 
-// NewCrowd returns a crowd of so many trainers, whose rate rises evenly from nothing over the time of a ramp.
-func (m *Model) NewCrowd(trainers int, ramp time.Duration) *Crowd {
-	return &Crowd{model: m, ramp: ramp, dice: newDice(m.seed).at(forCrowd, uint64(m.slice.Index)), waiting: make([][]write, trainers)}
+// NewCrowd returns a crowd of so many trainers.
+func (m *Model) NewCrowd(trainers int) *Crowd {
+	return &Crowd{model: m, dice: newDice(m.seed).at(forCrowd, uint64(m.slice.Index)), waiting: make([][]write, trainers)}
 }
 
 // Step draws the writes of every second that has ended by some time, and returns one trainer's since its last step.
@@ -43,10 +42,9 @@ func (c *Crowd) Step(trainer int, now time.Duration) Step {
 func (c *Crowd) drawSecond() {
 	m := c.model
 	d := m.diceOfSecond()
-	pace := m.Pace() * min(float64(m.second+1)/max(c.ramp.Seconds(), 1), 1)
 	for _, p := range m.populations {
 		shift := p.Writes.Move.shift(time.Duration(m.second)*time.Second, p.rows)
-		for _, rank := range p.drawRanks(d, pace) {
+		for _, rank := range p.drawRanks(d, m.Pace()) {
 			row := p.firstRow + (rank+shift)%p.rows
 			owner := row % len(c.waiting)
 			c.waiting[owner] = append(c.waiting[owner], write(row)<<32|write(rank))
