@@ -3,3 +3,6 @@
 package memory
 
 func preferHugePages([]byte) {}
+
+// Warm does nothing here.
+func Warm(int64) error { return nil }

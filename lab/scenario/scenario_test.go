@@ -32,6 +32,10 @@ func TestShippedScenariosAreSound(t *testing.T) {
 	}
 }
 
+func TestTheCrowdCanHaveAThousandTrainers(t *testing.T) {
+	timeline(t, "crowd", func(s *Setting) { s.Trainers, s.Speed = 1024, 170 })
+}
+
 func TestBudgetIsLarkfeeds(t *testing.T) {
 	if got := (Setting{Size: 3e12, Speed: 1, BudgetScale: 1}).Budget(); got != 10e9 {
 		t.Errorf("3 TB has a budget of %g bit/s, want 10 Gbit/s", got)
@@ -64,26 +68,35 @@ func TestChaosRepeatsDrawsEveryKindAndSparesOriginDisks(t *testing.T) {
 
 func TestScenariosThatWouldTestNothingAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
-		"faults: [{at: 1m, do: kill, nodes: mars-*}]":                    "matches none",
-		"faults: [{at: 1m, do: drain, nodes: origin-1}]":                 "at least three",
-		"faults: [{at: 1m, do: add-origins}]":                            "count",
-		"faults: [{at: 1m, do: cut, links: europe>asia}]":                "matches none",
-		"faults: [{at: 1m, do: cut, nodes: origin-1, for: 1m}]":          "name links",
-		"faults: [{do: kill, nodes: leader, topologies: [ring]}]":        "is unknown",
-		"faults: [{at: 31m, do: kill, nodes: origin-1}]":                 "measure for longer",
-		"faults: [{at: 1m, do: pause, nodes: origin-1}]":                 "how long",
-		"faults: [{at: 1m, do: explode, nodes: origin-1}]":               "use one of",
-		"faults: [{at: 1m, do: loss, links: '*', for: 1s real}]":         "chance",
-		"expect: [{figure: late_share}]":                                 "cannot fail",
-		"expect: [{figure: late_share, at_most: 0, precisions: [fine]}]": "is unknown",
-		"{copies: {asia: 2}, faults: [{do: kill, nodes: leader}]}":       "needs a plain host",
-		"{copies: {asia: 2}, chaos: 1s real}":                            "needs a plain host",
-		"copies: {asia: 1}":                                              "relays too",
-		"faults: [{do: stutter, nodes: leader, for: 1m, scale: 1}]":      "part of each second",
-		"faults: [{do: drop-large, nodes: leader, for: 1m}]":             "from, to or both",
-		"faults: [{do: pause, nodes: leader, for: 1m, sick: true}]":      "a name",
-		"precision: -1": "not a precision",
-		"expcet: []":    "not found",
+		"faults: [{at: 1m, do: kill, nodes: mars-*}]":                                          "matches none",
+		"faults: [{at: 1m, do: drain, nodes: origin-1}]":                                       "at least three",
+		"faults: [{at: 1m, do: add-origins}]":                                                  "count",
+		"faults: [{at: 1m, do: cut, links: europe>asia}]":                                      "matches none",
+		"faults: [{at: 1m, do: cut, nodes: origin-1, for: 1m}]":                                "name links",
+		"faults: [{do: kill, nodes: leader, topologies: [ring]}]":                              "is unknown",
+		"faults: [{at: 31m, do: kill, nodes: origin-1}]":                                       "measure for longer",
+		"faults: [{at: 1m, do: pause, nodes: origin-1}]":                                       "how long",
+		"faults: [{at: 1m, do: explode, nodes: origin-1}]":                                     "use one of",
+		"faults: [{at: 1m, do: loss, links: '*', for: 1s real}]":                               "chance",
+		"expect: [{figure: late_share}]":                                                       "cannot fail",
+		"expect: [{figure: late_share, at_most: 0, precisions: [fine]}]":                       "is unknown",
+		"{copies: {asia: 2}, faults: [{do: kill, nodes: leader}]}":                             "needs a plain host",
+		"{copies: {asia: 2}, chaos: 1s real}":                                                  "needs a plain host",
+		"copies: {asia: 1}":                                                                    "relays too",
+		"faults: [{do: stutter, nodes: leader, for: 1m, scale: 1}]":                            "part of each second",
+		"faults: [{do: drop-large, nodes: leader, for: 1m}]":                                   "from, to or both",
+		"faults: [{do: pause, nodes: leader, for: 1m, sick: true}]":                            "a name",
+		"faults: [{do: burst, scale: 3, for: 1m}]":                                             "give the scenario a search",
+		"faults: [{do: slow-cpu, nodes: origin-*, scale: 0.4, for: 1m}]":                       "name one node",
+		"{warm_up: 1s, faults: [{do: slow-cpu, nodes: leader, scale: 0.4, for: 1m}]}":          "begin later",
+		"search: {load: writes, for: 10m, trial: 1m, usual_share: 0.5}":                        "publish_every",
+		"search: {load: lookups, for: 10m, trial: 1m, usual_share: 0.5}":                       "lookup_deadline",
+		"{lookup_deadline: 1s, search: {load: lookups, for: 1h, trial: 1m}}":                   "make that longer",
+		"{lookup_deadline: 1s, search: {load: lookups, for: 10m, trial: 1m, usual_busy: 0.5}}": "confine some",
+		"confine: {nodes: mars-*, cores: 1}":                                                   "name some",
+		"trainers: 4":                                                                          "need publish_every",
+		"precision: -1":                                                                        "not a precision",
+		"expcet: []":                                                                           "not found",
 	} {
 		path := filepath.Join(t.TempDir(), "bad.yaml")
 		if err := os.WriteFile(path, []byte(text), 0o644); err != nil {

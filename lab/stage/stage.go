@@ -22,6 +22,7 @@ import (
 	"github.com/larkfeed/freshet/lab/cluster"
 	"github.com/larkfeed/freshet/lab/folder"
 	"github.com/larkfeed/freshet/lab/machine"
+	"github.com/larkfeed/freshet/lab/memory"
 	"github.com/larkfeed/freshet/lab/network"
 	"github.com/larkfeed/freshet/lab/process"
 	"github.com/larkfeed/freshet/lab/report"
@@ -125,7 +126,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *report.
 			err = errors.Join(err, cleanup())
 		}
 	}()
-	for _, step := range []func(context.Context) error{st.fitHistory, st.prepare, st.writeImport, st.load, st.loadNeighbour, st.throttle, st.awaitRestorePoint, st.perform} {
+	for _, step := range []func(context.Context) error{st.fitHistory, st.prepare, st.writeImport, st.load, st.loadNeighbour, st.warmMemory, st.throttle, st.awaitRestorePoint, st.perform} {
 		if err := step(ctx); ctx.Err() != nil {
 			return nil, context.Cause(ctx)
 		} else if err != nil {
@@ -218,6 +219,16 @@ func (s *stage) load(ctx context.Context) error {
 	}
 	s.say("every host holds the model, after %v", time.Since(began).Round(time.Second))
 	return s.saveDisks(ctx)
+}
+
+func (s *stage) warmMemory(context.Context) error {
+	if s.WarmMemory <= 0 {
+		return nil
+	}
+	began := time.Now()
+	err := memory.Warm(int64(s.WarmMemory * float64(s.Size)))
+	s.say("warmed the machine's memory, in %v", time.Since(began).Round(time.Second))
+	return err
 }
 
 // perform starts the clock. The links are watched until the last check is over.

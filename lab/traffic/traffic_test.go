@@ -34,7 +34,9 @@ type rig struct {
 	toy                *toy
 	east, west, origin *toyHost
 	client             Client
-	options            Options
+	// readers returns those of a region, given its host.
+	readers func(*toyHost) []Reader
+	options Options
 	// late is how much real time has passed since the start when Run is called.
 	length, late time.Duration
 	start        atomic.Pointer[time.Time]
@@ -79,7 +81,8 @@ func play(t *testing.T, text string, arrange func(*rig)) (result *tally.Result) 
 			options: Options{
 				Workload: w, Size: 32_000, Seed: 1, Speed: 10, Bound: 30 * time.Second, ReadRate: 100,
 			},
-			client: ExactClient{Publisher: s, Tables: w.Tables},
+			client:  ExactClient{Publisher: s, Tables: w.Tables},
+			readers: func(host *toyHost) []Reader { return []Reader{host} },
 		}
 		r.options.Connect = func(context.Context, string) (Client, error) { return r.client, nil }
 		arrange(r)
@@ -87,7 +90,7 @@ func play(t *testing.T, text string, arrange func(*rig)) (result *tally.Result) 
 		must(err)
 		must(r.traffic.Load(t.Context()))
 		for region, host := range map[string]*toyHost{"east": r.east, "west": r.west} {
-			r.traffic.AddRegion(region, host)
+			r.traffic.AddRegion(region, r.readers(host)...)
 			r.traffic.AddHost(region, host.name, host)
 		}
 		must(r.traffic.AwaitHosts(t.Context()))

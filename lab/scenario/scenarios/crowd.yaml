@@ -13,6 +13,7 @@ regions: 1
 shards: 3
 copies: {europe: 2}
 folders: memory
+warm_memory: 20
 bound: 60s real
 warm_up: 20s real
 measure: 60s real

@@ -10,6 +10,7 @@ lookup_deadline: 100ms
 regions: 1
 shards: 1
 folders: memory
+warm_memory: 20
 bound: 60s real
 real_read_rate: 200000
 judge_one_in: 64

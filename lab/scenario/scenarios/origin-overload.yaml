@@ -11,6 +11,7 @@ publish_every: 1s real
 regions: 1
 shards: 1
 folders: memory
+warm_memory: 20
 bound: 60s real
 real_read_rate: 10000
 judge_one_in: 64

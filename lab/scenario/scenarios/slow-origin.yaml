@@ -11,6 +11,7 @@ partitions: 12
 regions: 1
 shards: 1
 folders: memory
+warm_memory: 20
 bound: 60s real
 warm_up: 20s real
 # The figures are those of the fault. What is left of the run is too short to count in a percentile.
