@@ -63,3 +63,9 @@ A lookup reads two more maps for each table, and a third once the table has had 
 | `TestAnImportOfAnotherTableDoesNotMakeUpForAVoidRelease` | Its release now has the other table. |
 | `TestASwitchBackWaitsForARollbackThatEndedWhileItsReleaseWasLiveEverywhere` | It no longer requires that a rescue asks for no proof, which was 568. |
 | `audit/lifecycle` | A rollback or import may ask where a dropped table was filled by plain publishes alone. With `-lifecycle-kills` it also kills trainers, and requires the refusals. |
+
+## The mirror's side
+
+A mirror asks for its receipts once nothing unacknowledged is as old as `attach`, which `mirror.behind` knew already. It opens its tables only after `attach` has checked the run and the extra rows, whose refusals would otherwise leave them open.
+Dense tables were at first refused during a first publish too. That broke both examples, which poll for the tower, and gained nothing, since one row is whole or not found.
+`test_mirror_receipts.py` replaces `test_the_training_of_a_release_until_its_switch_is_no_first_publish`, which tested the deleted `filled_in`. Tests that look a new table up now first wait until hosts serve it.

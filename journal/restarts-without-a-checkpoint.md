@@ -22,6 +22,7 @@ These were reasoned about. Only the last was built.
   Pairing neighbouring columns would be fooled by a column that always begins at 1.
 - **The run's first weights** are known by a hash in the table's receipt, one for each rank. One hash for the table would have needed a collective in `attach`, which hangs if one rank attaches again alone. A mirror records them for its eight largest tables, and none for weights that were loaded.
 - **A frozen table** always has its first weights, and under `auto` the origin's grid may be coarser than today's. So a row counts as unchanged if it is within half of the largest step on which the origin's row lies.
+- **Raw ids.** A new model has only its shared row, which under a fixed seed may equal the origin's. The first version took that for "nothing changes", and `extra_rows="delete"` would then have emptied the table. A shared row now proves nothing while the shard has other rows.
 - **Each parameter of a tower** is judged alone, so that a pretrained encoder does not speak for a random head. A part under 1,024 weights may lean on another.
 
 **What it leaves.** `load_state_dict` is taken at its word, even for another run's checkpoint. A fixed seed is not recognised on tables that were filled before receipts, after a change of the table's size, or if the trainer has taken steps before `attach`.

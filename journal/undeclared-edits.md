@@ -29,7 +29,17 @@ No guess can be right. One loop adds noise, steps and takes the noise off. Anoth
 
 ## Cost
 
-It has not been measured yet.
+`python python/bench/torch_step.py --seconds 6`, with no blocks and one thread, on three cores that the cluster shared. The machine's load average was near 90. Each figure is one run, in milliseconds a step, without and with a mirror.
+
+| optimizer | rows | samples, earlier | samples, just after | count and compare |
+|---|---|---|---|---|
+| sparse SGD | 20,000 | 5.6, 6.3 | 5.1, 9.0 | 5.6, 9.7 |
+| sparse SGD | 1,000,000 | 5.8, 9.8 | 6.4, 10.4 | 7.1, 10.5 |
+| Adam | 20,000 | 8.3, 10.7 | 10.5, 13.8 | 11.0, 13.9 |
+| Adam | 1,000,000 | 766, 907 | 973, 937 | 1,090, 1,098 |
+
+The two runs of the old code differ by more than old and new do, so this shows only that there is no large loss. Under a dense optimizer the new copy is of the whole table, as large as its gradient.
+`attach` took 0.1 to 0.2 s for the small models, against at most 0.1 s: it now searches the heap, and asks the origin more. Nothing was measured on a GPU.
 
 ## State that no row carries
 
