@@ -94,11 +94,64 @@ def test_a_compiled_call_that_reads_a_replaced_weight_raises(reader, publish, ho
     else:
         ranker.compile(backend="aot_eager", fullgraph=True)
     kept = ranker.model.weight
-    called(kept)
+    for _ in range(2):  # The second is compiled.
+        called(kept)
     publish(nn.Linear(4, 1))
     ranker.refresh()
     with pytest.raises(ValueError, match=REPLACED):
         called(kept)
+
+
+@pytest.mark.parametrize("how", ["ranker.compile", "torch.compile"])
+def test_what_the_first_call_of_a_compiled_ranker_caches_outside_the_model_raises(reader, publish, how):
+    class Caching(nn.Linear):
+        def forward(self, kept):
+            if not kept:
+                kept.append(self.weight.detach().T.clone())
+            return X @ kept[0]
+
+    publish(nn.Linear(4, 1))
+    ranker = called = ranker_of(reader, Caching(4, 1))
+    if how == "torch.compile":
+        called = torch.compile(ranker, backend="aot_eager")
+    else:
+        ranker.compile(backend="aot_eager", fullgraph=True)
+    kept = []
+    for _ in range(2):
+        called(kept)
+    publish(nn.Linear(4, 1))
+    ranker.refresh()
+    with pytest.raises(ValueError, match=REPLACED):
+        called(kept)
+
+
+def opaque(graph, _):
+    """A backend that, like Inductor, shows no operator to a dispatch mode."""
+
+    def run(*inputs):
+        with torch.utils._python_dispatch._disable_current_modes():
+            return graph(*inputs)
+
+    return run
+
+
+@pytest.mark.parametrize("fullgraph", [False, True])
+def test_a_read_inside_a_function_that_the_model_compiles_raises(reader, publish, fullgraph):
+    score = torch.compile(lambda weight: (X * weight).sum(-1), backend=opaque, fullgraph=fullgraph)
+
+    class Given(nn.Linear):
+        def forward(self, weight):
+            return score(weight)
+
+    publish(nn.Linear(4, 1))
+    ranker = ranker_of(reader, Given(4, 1))
+    kept = ranker.model.weight
+    for _ in range(2):
+        ranker(kept)
+    publish(nn.Linear(4, 1))
+    ranker.refresh()
+    with pytest.raises(ValueError, match=REPLACED):
+        ranker(kept)
 
 
 class Ordinary(nn.Module):
@@ -147,7 +200,7 @@ def test_only_the_first_call_of_an_ordinary_model_is_traced(reader, publish, tra
                 for _ in range(2):
                     assert torch.equal(called(X), trained(X))
                 model(X)
-    assert len(traced) == ("compile" not in how)
+    assert len(traced) == 1
 
 
 def test_calls_are_traced_for_just_as_long_as_something_holds_a_replaced_weight(

@@ -141,3 +141,43 @@ def test_weights_that_a_coarser_grid_has_rounded_are_not_taken_for_trained():
 
 def test_every_rank_of_a_sharded_model_tells_a_checkpoint_from_none(cluster, run_two_ranks, tmp_path):
     run_two_ranks("torchrec_restarts.py", tmp_path, *cluster.origin_addresses)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_a_copy_of_an_untrained_model_is_no_checkpoint(publisher, seed):
+    """A moving average or a target network begins so, at every start."""
+
+    def copy_of(model):
+        average = Trainer(publisher, 3)
+        average.load_state_dict(model.state_dict())
+        return average
+
+    checkpoint = copy_of(Trainer(publisher, 1)).run(20, other_run="replace")
+    restarted = Trainer(publisher, seed)
+    copy_of(restarted).expect_refusal()
+    restarted.load_state_dict(restarted.state_dict())
+    restarted.expect_refusal()
+    restarted.load_state_dict(checkpoint)
+    copy_of(restarted).run()
+
+
+def test_a_restart_with_other_options_is_refused_before_any_row(publisher):
+    """Rankers would score its rows in the old way until they heard of its receipt."""
+
+    def attach(weights, mode, **options):
+        bag = nn.EmbeddingBag(*weights.shape, mode=mode)
+        bag.load_state_dict({"weight": weights})
+        freshet.torch.attach(publisher, [], {"second": bag}, **options).close()
+
+    def first_weight():
+        [row] = publisher._origin(lambda: True).read(publisher.table("second"), np.zeros(1, np.uint64))
+        return np.frombuffer(row, np.float32)[0]
+
+    attach(torch.ones(50, 8), "sum", extra_rows="delete", other_run="replace")
+    with pytest.raises(ValueError, match=r"table 'second' has mode='mean', and its last trainer had mode='sum'"):
+        attach(torch.zeros(50, 8), "mean")
+    assert first_weight() == 1
+    attach(torch.full((60, 8), 2.0), "sum")  # A vocabulary may grow.
+    attach(torch.full((60, 8), 3.0), "mean", other_run="replace")
+    attach(torch.full((60, 8), 4.0), "mean")
+    assert first_weight() == 4
