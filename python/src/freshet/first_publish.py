@@ -19,6 +19,8 @@ class Share(NamedTuple):
     tables: list[Table]
     #: Given the options in each table's receipt, returns those that it should have now. The mirror's thread calls it.
     options: Callable[[Mapping[str, bytes]], dict[str, bytes]]
+    #: Given the same at attach, raises ValueError if the model is unlike them. None if it may replace them.
+    check_options: Callable[[Mapping[str, bytes]], None] | None
     rank: int = 0
     ranks: int = 1
 
@@ -42,6 +44,8 @@ class FirstPublish:
 
     def look(self) -> None:
         self._found = self._origin.list_receipts(self._tables)
+        if self._share.check_options:
+            self._share.check_options(self._found_options())
 
     def were_first(self, table: str, weights_hash: int) -> bool:
         """Whether some rank had such weights when the table's training began."""
@@ -59,7 +63,7 @@ class FirstPublish:
 
     def finish(self) -> None:
         """The origin has all the rows of attach. Later calls record the options that have changed, as by growth."""
-        options = self._share.options({table: self._found[table].options for table in self._tables})
+        options = self._share.options(self._found_options())
         changed = [table for table in options if options[table] != self._options.get(table)]
         if not changed:
             return
@@ -74,6 +78,9 @@ class FirstPublish:
         """Those into which an import has begun or ended since attach."""
         receipts = self._origin.list_receipts(self._tables)
         return [table for table in self._tables if receipts[table].imported > self._began]
+
+    def _found_options(self) -> dict[str, bytes]:
+        return {table: self._found[table].options for table in self._tables}
 
     def _open_tables(
         self, tables: list[str], without_rows: Collection[str], first_weights: Mapping[str, int]

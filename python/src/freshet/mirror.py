@@ -210,7 +210,8 @@ class Mirror:
             with failing_the_program_if_ignored(self._number):
                 self._close_through_signals(failure)
         else:
-            _log.warning("the block was left by %r, so the model's last changes are not published", failure)
+            kind = type(failure).__name__
+            _log.warning("the block was left by %s (%s), so the model's last changes are not published", kind, failure)
             self._stop(_LINGER)
 
     @contextlib.contextmanager

@@ -37,7 +37,7 @@ from freshet.torch.old_weights import OldWeights, layers_with
 from freshet.torch.record import Record
 from freshet.torch.serving import announce_load, listens_for_loads, load_tower
 from freshet.torch.stand_ins import ConnectedModule
-from freshet.torch.tracing import Trace
+from freshet.torch.tracing import Trace, uncompiled
 
 #: For how long after a refresh was due requests go on with the layers that they have, if refreshes fail.
 #: It ends sooner if the layers may have passed the staleness bound.
@@ -137,7 +137,7 @@ class Ranker(ConnectedModule):
             return super()._apply(*args, **kwargs)  # type: ignore[no-untyped-call]
 
     def forward(self, *args: Any, **kwargs: Any) -> Any:
-        serving, scope, trace = self._current(is_compiled=torch.compiler.is_dynamo_compiling())
+        serving, scope, trace = self._current()
         return self._call_in_scope(serving, scope, trace, args, kwargs)
 
     @torch.compiler.disable(recursive=False)  # type: ignore[no-untyped-call, untyped-decorator]
@@ -157,7 +157,7 @@ class Ranker(ConnectedModule):
     def _call_traced(self, trace: Trace, model: nn.Module, args: Any, kwargs: Any) -> Any:
         """It is not compiled, since a compiled kernel does not show what it reads."""
         try:
-            with trace:
+            with uncompiled(), trace:
                 answer = model(*args, **kwargs)
         finally:
             self._refresher.old_weights.take_results(trace)
@@ -268,7 +268,7 @@ class Ranker(ConnectedModule):
         )
 
     @untraced
-    def _current(self, *, is_compiled: bool) -> tuple[ModelCopy, calls.Scope, Trace | None]:
+    def _current(self) -> tuple[ModelCopy, calls.Scope, Trace | None]:
         is_traced = torch.jit.is_tracing() or torch._guards.active_fake_mode()  # type: ignore[attr-defined, no-untyped-call]
         if is_traced:
             raise RuntimeError(
@@ -286,8 +286,7 @@ class Ranker(ConnectedModule):
                     "the dense layers may have passed the staleness bound: try again, or in another region"
                 )
         refresher.start(self)
-        # A first call is where a model fills its caches. One that is compiled is left alone, so that it warms up.
-        is_first = not refresher.has_answered and not is_compiled and refresher.call is _call
+        is_first = not refresher.has_answered  # That is where a model fills its caches.
         # A refresh tells old_weights before it serves. So whoever sees the new copy sees that weights were replaced.
         serving = refresher.serving
         assert serving

@@ -52,13 +52,28 @@ def check_one_matches(table: str, stand_ins: Sequence[Facts], trained: Facts) ->
         )
 
 
-def _difference(ours: Facts, trained: Facts) -> str | None:
+def check_unchanged(record: Record, earlier: Mapping[str, bytes]) -> None:
+    """Raises ValueError if a trainer's modules are unlike those in their tables' receipts, given by full name.
+
+    Rankers get rows before they hear of new options, and would score them in the old way. A vocabulary may grow.
+    """
+    for table, options in earlier.items():
+        name = table.partition("@")[0]
+        ours = record.get(name, {}) | {"num_embeddings": None}
+        if difference := _difference(ours, unpack(options), "its last trainer had"):
+            raise ValueError(
+                f"the module for table {name!r} has {difference}, so running rankers would score its rows wrongly: "
+                'build it as before, or train a new release. If no ranker is running, attach with other_run="replace"'
+            )
+
+
+def _difference(ours: Facts, trained: Facts, theirs: str = "its trainer") -> str | None:
     for name in sorted(ours.keys() & trained.keys()):
         is_open = name == "num_embeddings" and None in (ours[name], trained[name])
         pads_outside_the_table = name == "padding_idx" and (ours[name] or 0) >= 2**63
         is_renamed = name == "feature_names" and set(ours[name]) != set(trained[name])
         if ours[name] != trained[name] and not (is_open or pads_outside_the_table or is_renamed):
-            return f"{name}={ours[name]!r}, and its trainer {name}={trained[name]!r}"
+            return f"{name}={ours[name]!r}, and {theirs} {name}={trained[name]!r}"
     return None
 
 

@@ -10,11 +10,15 @@ from typing import Any, NamedTuple, Self
 
 import torch
 from torch import nn
+from torch._dynamo import eval_frame
 from torch.utils._python_dispatch import TorchDispatchMode
 
 _Key = torch._C.DispatchKey
 _AUTOCAST = torch._C.DispatchKeySet(_Key.AutocastCPU).add(_Key.AutocastCUDA)
 _AUTOCAST_AND_VIEWS = _AUTOCAST.add(_Key.ADInplaceOrView)
+
+#: Inside it, this thread runs the functions that a model has compiled as they are written. Older PyTorch lacks it.
+uncompiled = getattr(eval_frame, "_use_eager_on_nested_compile", contextlib.nullcontext)
 
 
 def has_memory(value: object) -> bool:

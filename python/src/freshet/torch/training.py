@@ -23,7 +23,7 @@ from freshet.sender import ExpiredRows, ExtraRows, OnPublished, Options, OtherRu
 from freshet.torch import moments
 from freshet.torch.edits import Edits, Watched
 from freshet.torch.holders import Holders, IdleModules
-from freshet.torch.record import pack_all
+from freshet.torch.record import check_unchanged, pack_all
 from freshet.torch.sources import (
     EmbeddingRows,
     Layers,
@@ -78,7 +78,8 @@ def attach(
     that it lacks wait until they change, or for a flush. If the origin has rows beyond the end of an embedding,
     extra_rows says whether to "refuse" with a ValueError, to "delete" them or to "keep" them.
     Weights that nothing shows to be from the same run as the origin's are a ValueError, unless other_run is "replace".
-    So is a later change of a tower's buffer that is not persistent, unless unpublished lists it, as "tower.steps".
+    The same goes for an embedding with other options than its last trainer's, such as another mode.
+    A change of a tower's buffer that is not persistent raises too, unless unpublished lists it, as "tower.steps".
 
     Rows are rounded to their table's grid from the module's own weights. on_published is called, on the mirror's
     thread, with each batch that was acknowledged and its versions. The batch has the ids, the bytes and the grid.
@@ -124,7 +125,11 @@ class OptimizerMirror(Mirror):
     ) -> None:
         watchdog = Watchdog(self._trained_weights, signs_in_an_update=4 + 2 * len(optimizers))
         tables = [source.table for source in embeddings] + [tower.table for tower in towers]
-        share = Share(tables, lambda earlier: pack_all(record_of(embeddings), earlier))
+        share = Share(
+            tables,
+            lambda earlier: pack_all(record_of(embeddings), earlier),
+            functools.partial(check_unchanged, record_of(embeddings)) if options.other_run == "refuse" else None,
+        )
         super().__init__(publisher, embeddings, towers, Streams(self._tensors), watchdog, share, options)
         self._listed = optimizers
         #: Then a call of a module may be the only sign of training, as in alternating least squares.

@@ -23,7 +23,7 @@ from freshet.sender import ExpiredRows, ExtraRows, OnPublished, Options, OtherRu
 from freshet.table import Table
 from freshet.torch.holders import Holders
 from freshet.torch.moments import untraced
-from freshet.torch.record import Facts, pack_all
+from freshet.torch.record import Facts, check_unchanged, pack_all
 from freshet.torch.sources import Layers, tensors_of, track_layers
 from freshet.torch.streams import Streams
 from freshet.torch.unsaved import leave_out
@@ -140,7 +140,13 @@ def _mirror_sharded(
             check_pooling(collection, has_raw_ids=has_raw_ids(model.module, collection))
             if not any_column_order:
                 check_column_order(model.module, collection)
-    share = Share(list(sources), functools.partial(pack_all, trained_with), model._env.rank, model._env.world_size)
+    share = Share(
+        list(sources),
+        functools.partial(pack_all, trained_with),
+        functools.partial(check_unchanged, trained_with) if options.other_run == "refuse" else None,
+        model._env.rank,
+        model._env.world_size,
+    )
     return ShardedMirror(publisher, tables, shards, by_column, towers, share, options)
 
 
