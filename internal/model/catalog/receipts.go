@@ -65,6 +65,8 @@ type Receipt struct {
 	IDs uint64 `json:",omitzero"`
 	// Options is opaque, and in base64.
 	Options string `json:",omitzero"`
+	// Former has what Options were before, for a rollback (options.go).
+	Former formerOptions `json:",omitzero"`
 }
 
 func (r *Receipt) points() []*PointID { return []*PointID{&r.First, &r.Needed, &r.Last, &r.Since} }

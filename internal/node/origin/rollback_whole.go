@@ -136,6 +136,9 @@ func (s *rollbackService) closeAfterRestoring(ctx context.Context, r ledger.Roll
 			}
 		}
 		edit.FinishLoad(catalog.Load{Kind: catalog.Rollback, Began: known.Revision}, endings, point)
+		if !r.GivenUp {
+			edit.RestoreOptions(slices.Collect(maps.Keys(endings)), time.Unix(r.To, 0), point)
+		}
 		return nil
 	})
 	return err

@@ -48,8 +48,9 @@ class FirstPublish:
             self._share.check_options(self._found_options())
 
     def were_first(self, table: str, weights_hash: int) -> bool:
-        """Whether some rank had such weights when the table's training began."""
-        return weights_hash in self._found[table].first_weights
+        """Whether some rank had such weights when the table's training began. Any may, if no mirror saw that."""
+        is_known = any(receipt.first_weights for receipt in self._found.values())
+        return not is_known or weights_hash in self._found[table].first_weights
 
     def begin(self, first_weights: Mapping[str, int], *, with_rows: bool) -> None:
         """first_weights has hashes for some of the tables whose training begins now.

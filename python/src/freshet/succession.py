@@ -3,7 +3,7 @@
 Weights may replace others at the origin only on evidence that they are from the same run:
 
   - load_state_dict has set them; or
-  - they resemble the origin's more than chance allows, and are not the very weights with which the run began.
+  - they resemble the origin's more than chance allows, and a mirror saw the run begin with other weights.
 
 The test of resemblance needs no scale, so rounding and the size of the changes do not matter. Take two rows, and ask
 of each column which row has the larger weight. Freshly drawn weights agree with any others as often as a tossed coin.
@@ -45,7 +45,7 @@ class Comparison:
     ours: Weights
     rounded: Weights
     theirs: Weights
-    #: Whether the run began with these very weights, as a trainer with a fixed seed does again.
+    #: Whether the run may have begun with these very weights, as a trainer with a fixed seed does again.
     is_as_first: bool
     #: Whether the table has a grid, which may have been coarser when the origin got its rows.
     has_grid: bool = False
@@ -76,13 +76,13 @@ def _coarsest_steps(rows: Weights) -> NDArray[np.float64]:
 def check_same_run(comparisons: Sequence[Comparison]) -> None:
     """Raises ValueError unless all of a mirror's weights may replace the origin's."""
     changing = [each for each in comparisons if not each.changes_nothing()]
-    for each in changing:
-        if each.is_as_first:
-            raise _refusal(f"{each.what} has the very weights with which its training began")
     unproven = [each for each in changing if not each.resembles()]
     for each in sorted(unproven, key=lambda each: -each.size):
         if each.size >= _SMALL or len(unproven) == len(changing):
             raise _refusal(f"nothing shows that {each.what} is from the same run as the cluster's weights")
+    for each in changing:
+        if each.is_as_first:
+            raise _refusal(f"{each.what} may have the very weights with which its training began")
 
 
 def _refusal(reason: str) -> ValueError:

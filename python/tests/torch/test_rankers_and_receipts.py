@@ -2,13 +2,11 @@
 
 import contextlib
 import copy
-import subprocess
 
 import numpy as np
 import pytest
 import torch
 import torchrec
-from test_rollback_into_first_publish import WithShortHistory, restore_point
 from torch import nn
 
 import freshet
@@ -114,21 +112,15 @@ def test_a_collection_in_another_order_is_refused_for_a_model_with_no_tower(publ
         freshet.torchrec.stand_in(reader, bags("videos", "users"))(features)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a receipt keeps only its last options")
-def test_a_rollback_brings_back_the_options_of_its_rows(eventually):
-    def train(mode, weight):
-        bag = nn.EmbeddingBag.from_pretrained(torch.full((50, 4), weight), mode=mode)
-        freshet.torch.attach(publisher, [], {"videos": bag}, other_run="replace").close()
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no row describes such a buffer")
+def test_a_ranker_refuses_a_buffer_that_is_not_persistent_and_had_changed_before_attach(publisher, reader, eventually):
+    def scaled(scale):
+        tower = nn.Linear(4, 1)
+        tower.register_buffer("scale", torch.tensor(scale), persistent=False)
+        return tower
 
-    with (
-        WithShortHistory([{"name": "videos", "format": "fp32", "dimension": 4}]) as cluster,
-        freshet.Publisher(cluster.origin_addresses, "trainer") as publisher,
-    ):
-        train("sum", 1.0)
-        summing = restore_point()
-        train("mean", 2.0)
-        subprocess.run(["freshet", "rollback", "--to", summing, "--config", cluster.config], check=True)
-        with freshet.Reader(cluster.relay_addresses) as reader:
-            eventually(lambda: (reader.lookup("videos", IDS).weights() == 1).all())
-            with pytest.raises(ValueError, match="mode='mean', and its trainer mode='sum'"):
-                freshet.torch.EmbeddingBag(reader, "videos", mode="mean")(IDS[None])
+    freshet.torch.attach(publisher, [], {"tower": scaled(3.0)}).close()
+    eventually(lambda: freshet.torch.load_dense(reader, "tower", scaled(3.0)))
+    served = scaled(1.0)
+    with pytest.raises(ValueError, match="scale"):
+        freshet.torch.Ranker(reader, served, {"tower": served})

@@ -5,6 +5,7 @@ import copy
 import numpy as np
 import pytest
 import torch
+import torch.distributed.checkpoint as dcp
 from torch import nn, optim
 
 import freshet.torch
@@ -24,7 +25,7 @@ REFUSAL = "restarts without its checkpoint"
 @pytest.fixture(scope="module")
 def cluster():
     tables = [{"name": name, "dimension": 8, **kind} for name, kind in KINDS.items()]
-    tables += [{"name": name, "format": "fp32", "dimension": 8} for name in ("first", "second")]
+    tables += [{"name": name, "format": "fp32", "dimension": 8} for name in ("first", "second", "resumed", "small")]
     with Cluster([*tables, {"name": "tower", "format": "fp32", "dense": True}], budget="1Gbps") as cluster:
         yield cluster
 
@@ -173,7 +174,7 @@ def test_a_restart_with_other_options_is_refused_before_any_row(publisher):
         [row] = publisher._origin(lambda: True).read(publisher.table("second"), np.zeros(1, np.uint64))
         return np.frombuffer(row, np.float32)[0]
 
-    attach(torch.ones(50, 8), "sum", extra_rows="delete", other_run="replace")
+    attach(torch.ones(50, 8), "sum", other_run="replace")
     with pytest.raises(ValueError, match=r"table 'second' has mode='mean', and its last trainer had mode='sum'"):
         attach(torch.zeros(50, 8), "mean")
     assert first_weight() == 1
@@ -181,3 +182,33 @@ def test_a_restart_with_other_options_is_refused_before_any_row(publisher):
     attach(torch.full((60, 8), 3.0), "mean", other_run="replace")
     attach(torch.full((60, 8), 4.0), "mean")
     assert first_weight() == 4
+
+
+def test_a_fixed_seed_is_refused_though_no_mirror_saw_the_run_begin(publisher):
+    """So it is for a model that was trained before the upgrade, or before it was first attached."""
+
+    def trainer():
+        made = Trainer(publisher, 1, "resumed")
+        del made.modules_by_table["tower"]
+        return made
+
+    first = trainer()
+    first.load_state_dict(copy.deepcopy(first.state_dict()))
+    checkpoint = first.run(20)
+    first.run(20)
+    trainer().expect_refusal()
+    restarted = trainer()
+    restarted.load_state_dict(checkpoint)
+    restarted.run()
+
+
+def test_a_checkpoint_that_was_read_into_the_models_own_state_dict_counts(publisher, tmp_path):
+    """That is how torch.distributed.checkpoint loads. These weights are too few to show a resemblance."""
+    first, restarted = nn.Embedding(2, 8), nn.Embedding(2, 8)
+    dcp.save(first.state_dict(), checkpoint_id=tmp_path, no_dist=True)
+    first.weight.data += 1
+    freshet.torch.attach(publisher, [], {"small": first}).close()
+    state = restarted.state_dict()
+    dcp.load(state, checkpoint_id=tmp_path, no_dist=True)
+    restarted.load_state_dict(state)
+    freshet.torch.attach(publisher, [], {"small": restarted}).close()

@@ -1,5 +1,6 @@
 """A rollback stops a mirror, and gives rankers a tower that they can load."""
 
+import contextlib
 import json
 import signal
 import subprocess
@@ -79,3 +80,30 @@ def test_a_rollback_stops_the_mirror_and_restores_a_tower_and_rows_of_an_earlier
             publisher.delete("users", [0])
         with Publisher(cluster.origin_addresses, "trainer") as successor:
             successor.delete("users", [0])
+
+
+def test_a_rollback_brings_back_the_options_of_its_rows(eventually):
+    def train(mode, weight):
+        bag = nn.EmbeddingBag.from_pretrained(torch.full((8, 4), weight), mode=mode)
+        freshet.torch.attach(publisher, [], {"videos": bag}, other_run="replace").close()
+
+    with (
+        Cluster([{"name": "videos", "format": "fp32", "dimension": 4}]) as cluster,
+        Publisher(cluster.origin_addresses, "trainer") as publisher,
+    ):
+        reconfigure(cluster, lambda config: config["origin"].update(history="59s"))
+        train("sum", 1.0)
+        summing = next_restore_point()
+        train("mean", 2.0)
+        assert rollback(cluster, "--to", summing)
+        table = publisher.table("videos").name
+        options = publisher._origin(lambda: True).list_receipts([table])[table].options
+        assert freshet.torch.record.unpack(options)["mode"] == "sum"
+        with Reader(cluster.relay_addresses) as reader:
+
+            def sums():
+                with contextlib.suppress(ValueError):  # until the region has heard of the receipt
+                    return freshet.torch.EmbeddingBag(reader, "videos", mode="sum")(torch.arange(8)[None]).eq(8).all()
+                return False
+
+            eventually(sums)

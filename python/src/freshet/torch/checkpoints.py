@@ -12,12 +12,13 @@ from typing import Any
 import torch
 from torch import nn
 
-from freshet.torch.writes import is_plain
+from freshet.torch.writes import is_plain, writes_to
 
 #: By id, since a module may define its own equality.
 _loaded: "weakref.WeakValueDictionary[int, nn.Module]" = weakref.WeakValueDictionary()
-#: The memory of the weights that modules which were never loaded have put in a state_dict.
-_never_loaded: "weakref.WeakSet[torch.UntypedStorage]" = weakref.WeakSet()
+#: The weights that modules which were never loaded have put in a state_dict: by storage and offset, their counts of
+#: writes at that time. A later write may be a load, since torch.distributed.checkpoint reads into a state_dict.
+_never_loaded: "weakref.WeakKeyDictionary[torch.UntypedStorage, dict[int, int]]" = weakref.WeakKeyDictionary()
 
 
 def loaded_parameters(module: nn.Module) -> set[int]:
@@ -35,9 +36,14 @@ def _fits(saved: object, weight: nn.Parameter | None) -> bool:
     return weight is None or (not nn.parameter.is_lazy(weight) and getattr(saved, "shape", None) == weight.shape)
 
 
-def _memory_of(values: Iterable[object]) -> list[torch.UntypedStorage]:
-    tensors = [each for each in values if isinstance(each, torch.Tensor) and is_plain(each)]
-    return [each.untyped_storage() for each in tensors if torch._C._has_storage(each)]
+def _with_storage(values: Iterable[object]) -> list[torch.Tensor]:
+    return [
+        each for each in values if isinstance(each, torch.Tensor) and is_plain(each) and torch._C._has_storage(each)
+    ]
+
+
+def _was_never_loaded(saved: torch.Tensor) -> bool:
+    return _never_loaded.get(saved.untyped_storage(), {}).get(int(saved.storage_offset())) == writes_to(saved)
 
 
 def _listen() -> None:
@@ -48,17 +54,18 @@ def _listen() -> None:
     def heard_save(module: nn.Module, *args: Any, **kwargs: Any) -> None:
         save(module, *args, **kwargs)
         if not torch.compiler.is_dynamo_compiling() and id(module) not in _loaded:
-            _never_loaded.update(_memory_of(module._parameters.values()))
+            for weight in _with_storage(module._parameters.values()):
+                _never_loaded.setdefault(weight.untyped_storage(), {})[int(weight.storage_offset())] = writes_to(weight)
 
     @functools.wraps(load)
     def heard_load(module: nn.Module, state_dict: Mapping[str, Any], prefix: str, *args: Any, **kwargs: Any) -> None:
+        given = _with_storage(state_dict.get(prefix + name) for name in module._parameters)
+        is_no_checkpoint = any(map(_was_never_loaded, given))
         load(module, state_dict, prefix, *args, **kwargs)
-        saved = [state_dict.get(prefix + name) for name in module._parameters]
-        if not _never_loaded.isdisjoint(_memory_of(saved)):
+        if is_no_checkpoint:
             _loaded.pop(id(module), None)
-        elif all(map(_fits, saved, module._parameters.values())):
+        elif all(_fits(state_dict.get(prefix + name), weight) for name, weight in module._parameters.items()):
             _loaded[id(module)] = module
-            _never_loaded.difference_update(_memory_of(module._parameters.values()))
 
     nn.Module._save_to_state_dict = heard_save  # type: ignore[method-assign, assignment]
     nn.Module._load_from_state_dict = heard_load  # type: ignore[method-assign, assignment]

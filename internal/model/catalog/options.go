@@ -1,0 +1,53 @@
+package catalog
+
+import (
+	"strconv"
+	"strings"
+	"time"
+)
+
+// A receipt's options describe the table's rows, so they go back with those in a rollback.
+
+// mostFormerOptions bounds how many changes of its options a receipt remembers. Before those, it had none.
+const mostFormerOptions = 4
+
+// formerOptions has a word "UNTIL:OPTIONS" for each change, oldest first, with the time in Unix microseconds.
+// It is a string so that receipts stay comparable.
+type formerOptions string
+
+// notingOptions remembers the options that a receipt had until a point, if it has others now.
+func (r Receipt) notingOptions(former string, until Point) Receipt {
+	if r.Options == former || len(until.Versions) == 0 {
+		return r
+	}
+	changes := append(strings.Fields(string(r.Former)), strconv.FormatInt(until.Versions[0].Time().UnixMicro(), 10)+":"+former)
+	if len(changes) > mostFormerOptions+1 {
+		changes = changes[1:]
+		forgottenUntil, _, _ := strings.Cut(changes[0], ":")
+		changes[0] = forgottenUntil + ":"
+	}
+	r.Former = formerOptions(strings.Join(changes, " "))
+	return r
+}
+
+func (r Receipt) optionsAt(moment time.Time) string {
+	for change := range strings.FieldsSeq(string(r.Former)) {
+		until, options, _ := strings.Cut(change, ":")
+		if micros, _ := strconv.ParseInt(until, 10, 64); moment.UnixMicro() < micros {
+			return options
+		}
+	}
+	return r.Options
+}
+
+// RestoreOptions gives some tables, by their full names, the options of a rollback's restore point. The point is the rollback's end.
+func (e Edit) RestoreOptions(tables []string, to time.Time, point Point) {
+	for _, name := range tables {
+		table := e.draft.Tables[name]
+		if receipt, recorded := e.draft.Receipts.Tables[table]; recorded {
+			former := receipt.Options
+			receipt.Options = receipt.optionsAt(to)
+			e.draft.Receipts.put(table, receipt.notingOptions(former, point))
+		}
+	}
+}
