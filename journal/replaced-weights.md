@@ -32,7 +32,7 @@ A program that keeps its last scores with their graph has one traced call for ea
   A `TorchFunctionMode` was rejected by reading: attention leaves its fast path under one, and that changes the padded outputs.
 - **`with mode:`** saves and restores flags of the whole process, so two threads can leave them set. The trace pushes itself on the thread's stack.
 - **Holders that are none.** A GRU's list of its weights, the base of a buffer that is a view (positional encodings, and every buffer of a loaded export), and autocast's cache would each have had an ordinary model traced for good. The first two are counted as known, and a trace clears the third.
-- **Results of weights.** `weight.T.clone()` in a global shares no memory with a weight. So the first call is traced too, and whatever it computes from weights alone is replaced with them. Tracing the first call of *each* copy would cost a slow call every 2 s, and find little more, since a global cache is filled once. A first call that is compiled is not traced, or a warm-up would not warm up.
+- **Results of weights.** `weight.T.clone()` in a global shares no memory with a weight. So the first call is traced too, and whatever it computes from weights alone is replaced with them. Tracing the first call of *each* copy would cost a slow call every 2 s, and find little more, since a global cache is filled once. A first call that is compiled was not traced, so that it would warm up, until [722](bugs/722-compiled-code-hides-replaced-weights.md).
   An allow-list of what a call may read was rejected: inputs hide in objects that cannot be walked, and every global constant would need a declaration.
 
 ## A cache from before the Ranker
@@ -48,7 +48,7 @@ Each answer for a dense layer now carries its `good_for`. A look that finds no n
 ## What remains
 
 No tensor operation shows a Python number or a NumPy computation that a program keeps outside the model. Nor does anything mark a copy of weights that was put in a global, a non-persistent buffer or an export's constants before the `Ranker` existed: it has the bytes of a constant.
-A result that an untraced call puts in a global is missed as well, and so is a read inside a function that the model compiles by itself. Those two could be seen, by tracing every call and forbidding compilation, at the price in the table's last column.
+A result that an untraced call puts in a global is missed as well. That could be seen, by tracing every call and forbidding compilation, at the price in the table's last column.
 
 ## Tests
 

@@ -25,7 +25,7 @@ These were reasoned about. Only the last was built.
 - **Raw ids.** A new model has only its shared row, which under a fixed seed may equal the origin's. The first version took that for "nothing changes", and `extra_rows="delete"` would then have emptied the table. A shared row now proves nothing while the shard has other rows.
 - **Each parameter of a tower** is judged alone, so that a pretrained encoder does not speak for a random head. A part under 1,024 weights may lean on another.
 
-**What it leaves.** `load_state_dict` is taken at its word, even for another run's checkpoint. A fixed seed is not recognised on tables that were filled before receipts, after a change of the table's size, or if the trainer has taken steps before `attach`.
+**What it leaves.** `load_state_dict` is taken at its word, even for another run's checkpoint. [Bug 720](bugs/720-random-weights-pass-for-a-checkpoint.md) has narrowed both kinds of evidence. A fixed seed is not recognised after a change of the table's size, or if the trainer has taken steps before `attach`.
 A trainer that loads by `copy_` the very checkpoint with which it first attached is refused: it cannot be told from one with a fixed seed.
 
 **Tests.** `test_restarts.py`. Other tests attach unrelated models to the tables of a shared cluster, so their `publisher` fixture makes `"replace"` the default.

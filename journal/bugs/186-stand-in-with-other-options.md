@@ -12,7 +12,7 @@ A model with no tower has no place for that record. So the same facts travel in 
 
 A reader hears of receipts only every 5 s, and hosts can serve a first publish sooner. Waiting for the relays at each stand-in's first lookup was rejected: it takes 3 s beside a dead relay, for each table. So the first time that a table with no known options returns a row, the stand-in asks a host of that row, which has the receipt.
 
-**What remains.** A checkpoint's files have no options at all, which `docs/guarantees.md` states. A trainer that restarts with other options publishes rows before its receipt, so a ranker with no tower scores them in the old way until it hears of that.
+**What remains.** A checkpoint's files have no options at all, which `docs/guarantees.md` states. A trainer that restarts with other options is [refused](721-restart-with-other-options.md).
 
 **Test.** `test_a_stand_in_with_other_options_than_the_trainers_is_refused`, `test_other_options_are_refused_outside_a_ranker`, `test_a_ranker_that_lists_its_tables_in_another_order_is_refused`, `test_rankers_and_receipts.py`, `test_other_options_are_refused_for_a_model_with_no_tower`.
 

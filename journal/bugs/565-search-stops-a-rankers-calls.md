@@ -4,5 +4,5 @@
 
 - **Cause.** The search ran again under the lock of refreshes, for tens of seconds.
 - **Fix.** A search that passes after more than a second is the last.
-- **Test.** `test_a_slow_search_is_not_repeated`.
+- **Test.** It went with the repeated search, which [tracing](../replaced-weights.md) has replaced.
 - **Cost.** Such a model is not checked for later globals. One whose vocabulary is loaded after its first call has one slow search.

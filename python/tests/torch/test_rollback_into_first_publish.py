@@ -48,3 +48,30 @@ def test_no_rollback_goes_back_into_a_first_publish_unasked():
         publisher.delete("users", [1])
         assert "still being filled" in roll_back(points[0]).stderr
         assert roll_back(whole).returncode == 0
+
+
+def test_the_training_of_a_release_until_its_switch_is_no_first_publish():
+    items = nn.Embedding(50, 4)
+    with WithShortHistory([{"name": "items", "format": "fp32", "dimension": 4}]) as cluster:
+
+        def run(*arguments):
+            subprocess.run(["freshet", *arguments, "--config", cluster.config], check=True)
+
+        def train():
+            with mirror.step():
+                items.weight.data += 1
+            mirror.flush()
+
+        run("release", "create", "v2")
+        with (
+            Publisher(cluster.origin_addresses, "trainer", release="v2") as publisher,
+            freshet.torch.attach(publisher, [], {"items": items}) as mirror,
+        ):
+            train()
+            run("release", "complete", "v2")
+            train()
+            before_the_switch = restore_point()
+            train()
+            run("release", "promote", "v2", "--when-ready")
+            train()
+        run("rollback", "--release", "v2", "--to", before_the_switch)
