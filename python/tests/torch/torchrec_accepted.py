@@ -133,6 +133,16 @@ def wait_until_loaded(reader, tables):
             time.sleep(0.05)
 
 
+def scores_alike(served, case, wanted):
+    """Until this trainer's receipt arrives, the tables may have rows of the last case, and so have its options."""
+    try:
+        return torch.allclose(output_of(served, case, 0), wanted, atol=1e-5)
+    except ValueError as error:
+        if "and its trainer" not in str(error):
+            raise
+        return False
+
+
 def compare(case, publisher, reader):
     trained, tables = shard(case), {name: name for name in NAMES}
     if case.refusal:
@@ -152,7 +162,7 @@ def compare(case, publisher, reader):
         with torch.no_grad():
             wanted, deadline = output_of(trained.eval(), case, 0), time.monotonic() + 60
         wait_until_loaded(reader, NAMES)
-        while not torch.allclose(output_of(served, case, 0), wanted, atol=1e-5):  # before any flush
+        while not scores_alike(served, case, wanted):  # before any flush
             assert time.monotonic() < deadline, case
             time.sleep(0.05)
     dist.barrier()
