@@ -281,7 +281,7 @@ func (e Edit) FinishLoad(load Load, endings map[string]Ending, point Point) {
 		}
 		receipt, recorded := c.Receipts.Tables[table]
 		receipt.Served = receipt.Served || !recorded
-		receipt = receipt.after(load, ending)
+		receipt = receipt.after(load, ending).notingOptions(receipt.Options, point)
 		receipt.Revision, receipt.Last = e.revision, point.ID
 		if load.Kind == Import {
 			receipt.Imported = e.revision
