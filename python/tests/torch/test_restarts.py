@@ -25,7 +25,7 @@ REFUSAL = "restarts without its checkpoint"
 @pytest.fixture(scope="module")
 def cluster():
     tables = [{"name": name, "dimension": 8, **kind} for name, kind in KINDS.items()]
-    tables += [{"name": name, "format": "fp32", "dimension": 8} for name in ("first", "second", "resumed", "small")]
+    tables += [{"name": name, "format": "fp32", "dimension": 8} for name in ("first", "second", "resumed", "small", "bags")]
     with Cluster([*tables, {"name": "tower", "format": "fp32", "dense": True}], budget="1Gbps") as cluster:
         yield cluster
 
@@ -168,14 +168,14 @@ def test_a_restart_with_other_options_is_refused_before_any_row(publisher):
     def attach(weights, mode, **options):
         bag = nn.EmbeddingBag(*weights.shape, mode=mode)
         bag.load_state_dict({"weight": weights})
-        freshet.torch.attach(publisher, [], {"second": bag}, **options).close()
+        freshet.torch.attach(publisher, [], {"bags": bag}, **options).close()
 
     def first_weight():
-        [row] = publisher._origin(lambda: True).read(publisher.table("second"), np.zeros(1, np.uint64))
+        [row] = publisher._origin(lambda: True).read(publisher.table("bags"), np.zeros(1, np.uint64))
         return np.frombuffer(row, np.float32)[0]
 
     attach(torch.ones(50, 8), "sum", other_run="replace")
-    with pytest.raises(ValueError, match=r"table 'second' has mode='mean', and its last trainer had mode='sum'"):
+    with pytest.raises(ValueError, match=r"table 'bags' has mode='mean', and its last trainer had mode='sum'"):
         attach(torch.zeros(50, 8), "mean")
     assert first_weight() == 1
     attach(torch.full((60, 8), 2.0), "sum")  # A vocabulary may grow.
@@ -200,6 +200,13 @@ def test_a_fixed_seed_is_refused_though_no_mirror_saw_the_run_begin(publisher):
     restarted = trainer()
     restarted.load_state_dict(checkpoint)
     restarted.run()
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_torchscript_module_can_be_saved_and_loaded():
+    trained, restarted = (torch.jit.script(nn.Linear(4, 1)) for _ in range(2))
+    restarted.load_state_dict(copy.deepcopy(trained.state_dict()))
+    assert torch.equal(restarted.weight, trained.weight)
 
 
 def test_a_checkpoint_that_was_read_into_the_models_own_state_dict_counts(publisher, tmp_path):

@@ -211,6 +211,17 @@ def test_a_renorm_is_no_edit_and_hides_none(attach, largest):
         model.update()
 
 
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="no hook hears a lookup in compiled code")
+def test_a_renorm_in_a_compiled_function_is_no_edit(attach):
+    model = Model(sparse=False, max_norm=1)
+    nn.init.ones_(model.items.weight)
+    forward = torch.compile(lambda: model(), backend="aot_eager")
+    with attach(model):
+        for _ in range(3):
+            forward().backward()
+            model.optimizer.step()
+
+
 def test_aliases_that_nobody_holds_are_let_go_and_stay_counted():
     weight = nn.Parameter(torch.zeros(4))
     counter = counter_of(weight)

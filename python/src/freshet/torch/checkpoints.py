@@ -59,7 +59,7 @@ def _listen() -> None:
 
     @functools.wraps(load)
     def heard_load(module: nn.Module, state_dict: Mapping[str, Any], prefix: str, *args: Any, **kwargs: Any) -> None:
-        given = _with_storage(state_dict.get(prefix + name) for name in module._parameters)
+        given = _with_storage(state_dict.get(prefix + name) for name, _ in module._parameters.items())
         is_no_checkpoint = any(map(_was_never_loaded, given))
         load(module, state_dict, prefix, *args, **kwargs)
         if is_no_checkpoint:
