@@ -129,8 +129,12 @@ func (c *Catalog) isLiveEverywhere(name string) bool {
 }
 
 // open puts a load on record, beside any tables that an earlier run of it has left open.
+// Trainers that began at different revisions stay apart, since each table's beginning decides which loads can make up for it.
 func (r *Receipts) open(load Load) {
-	if i := slices.IndexFunc(r.Loads, load.isRunOf); i >= 0 {
+	joins := func(earlier Load) bool {
+		return load.isRunOf(earlier) && (load.Kind != Trainer || earlier.Began == load.Began)
+	}
+	if i := slices.IndexFunc(r.Loads, joins); i >= 0 {
 		load.Tables = slices.Concat(load.Tables, r.Loads[i].Tables)
 		r.Loads = slices.Delete(r.Loads, i, i+1)
 	}

@@ -236,3 +236,18 @@ func TestAnOlderCatalogKeepsItsCompletionsAndItsImports(t *testing.T) {
 	upgrade.OlderUnfinished = upgrade.Held
 	(&loads{l.Amend(upgrade), t}).expect("items", Open)
 }
+
+func TestAnImportEndsAKilledTrainersLoadThoughAnotherTableIsOpenedMeanwhile(t *testing.T) {
+	files := filesOfTwoRegions()
+	files.Files[0].Tables["users"] = row.NewTable("users", row.FP16, 4)
+	l := &loads{(*Catalog)(nil).Amend(files), t}
+	l.begin(Load{Kind: Trainer}, "items")
+	importing := l.begin(checkpoint, "items")
+	l.begin(Load{Kind: Trainer}, "users")
+	l.edit(func(e Edit) error {
+		e.FinishLoad(importing, map[string]Ending{"items": {Outcome: Replaced}}, pointAt(50))
+		return nil
+	})
+	l.expect("items", Whole)
+	l.expect("users", FirstLoad)
+}

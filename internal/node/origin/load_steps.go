@@ -150,15 +150,33 @@ func (s *releaseService) takeTurn(ctx context.Context, steps []*loadStep) (revis
 	return recorded.Revision, nil
 }
 
-// check refuses a beginning in a table that cannot be filled, and the end of an import whose rows an override may have lost.
+// check refuses a beginning that cannot make a table whole, and the end of an import whose rows an override may have lost.
 func (step *loadStep) check(known *catalog.Catalog) error {
-	if err := known.CheckFillable(step.tables); err != nil && !step.finished {
+	if step.finished {
+		if step.load.Kind == catalog.Import && known.IsOverridden(step.load) {
+			return refusal("the origin was overridden during the load, and may have lost some of its rows: run it again")
+		}
+		return nil
+	}
+	if err := known.CheckFillable(step.tables); err != nil {
 		return refusal("nothing was changed: %v", err)
 	}
-	if step.finished && step.load.Kind == catalog.Import && known.IsOverridden(step.load) {
-		return refusal("the origin was overridden during the load, and may have lost some of its rows: run it again")
+	for _, name := range step.tables {
+		if table := known.Tables[name]; step.leavesRowsOut(known, name) && known.TableState(table) == catalog.FirstLoad {
+			reason := "it has no receipt"
+			if loads := known.LoadsOf(table); len(loads) > 0 {
+				reason = loads[0].Reason(catalog.ReleaseOf(name))
+			}
+			return refusal("a trainer with initial=False would not publish the rows that table %s lacks. Attach with initial=True. Hosts refuse the table, since %s", name, reason)
+		}
 	}
 	return nil
+}
+
+// leavesRowsOut reports whether the step is a trainer's that does not publish the rows which a table lacks, and so makes up for no other load.
+// A trainer names its towers too as being without rows, so that hosts answer from them at once, but it always publishes those.
+func (step *loadStep) leavesRowsOut(known *catalog.Catalog, name string) bool {
+	return step.load.Kind == catalog.Trainer && step.withoutRows[name] && !known.Tables[name].Dense()
 }
 
 // tablesHeldBefore returns the tables that have rows, if some step opens one that has no receipt.
@@ -221,7 +239,7 @@ func (step *loadStep) endings(known *catalog.Catalog, groupZero *ledger.Ledger) 
 				continue
 			}
 			ending.Outcome = catalog.Added
-			if given.GetParts() > 0 {
+			if given.GetParts() > 0 && !step.leavesRowsOut(known, name) {
 				ending.Outcome = catalog.Replaced
 			}
 		}

@@ -4,7 +4,7 @@ The mirror opens its tables before its first row, and asks for their receipts on
 model had at attach. A table that the ranks of a sharded model share gets its receipt when the last of them has asked.
 """
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from freshet.origin import OriginReader
@@ -33,6 +33,7 @@ class FirstPublish:
         self._tables = [table.name for table in share.tables]
         self._found: Mapping[str, Receipt] = {}  # as they were before attach
         self._open: RecordLoadRequest | None = None  # the request that has opened the tables, until they have receipts
+        self._without_rows: list[str] = []  # the tables that hosts need not wait for
         self._began = 0  # the revision as of attach
         self._options: dict[str, bytes] = {}  # by table, as this mirror has recorded them
 
@@ -51,10 +52,11 @@ class FirstPublish:
         """first_weights has hashes for some of the tables whose training begins now.
 
         Unless it is with_rows, the embeddings' rows wait until they change, and hosts answer from those tables at once.
+        Such a mirror makes up for no unfinished load, so the origin refuses it a table whose first load is unfinished.
         They always answer from a dense table: its one row is whole or is not found.
         """
-        without_rows = [table.name for table in self._share.tables if table.dense or not with_rows]
-        self._open = self._open_tables(self._tables, without_rows, first_weights)
+        self._without_rows = [table.name for table in self._share.tables if table.dense or not with_rows]
+        self._open = self._open_tables(self._tables, first_weights)
         self._began = self._open.began
 
     def finish(self) -> None:
@@ -63,7 +65,7 @@ class FirstPublish:
         changed = [table for table in options if options[table] != self._options.get(table)]
         if not changed:
             return
-        request, self._open = self._open or self._open_tables(changed, changed, {}), None
+        request, self._open = self._open or self._open_tables(changed, {}), None
         request.finished = True
         for table in changed:
             request.details[table].options = options[table]
@@ -75,9 +77,7 @@ class FirstPublish:
         receipts = self._origin.list_receipts(self._tables)
         return [table for table in self._tables if receipts[table].imported > self._began]
 
-    def _open_tables(
-        self, tables: list[str], without_rows: Collection[str], first_weights: Mapping[str, int]
-    ) -> RecordLoadRequest:
+    def _open_tables(self, tables: list[str], first_weights: Mapping[str, int]) -> RecordLoadRequest:
         share = self._share
         details = {
             table: LoadedTable(part=share.rank, parts=share.ranks, first_weights=first_weights.get(table, 0))
@@ -88,7 +88,7 @@ class FirstPublish:
             writer=self._writer,
             trainer=True,
             tables=tables,
-            without_rows=without_rows,
+            without_rows=[table for table in tables if table in self._without_rows],
             details=details,
         )
         request.began = self._origin.record_load(request)

@@ -14,9 +14,9 @@ from freshet import FreshetError
 from freshet.local import Cluster
 from freshet.origin import OriginReader
 from freshet.torch.record import pack, unpack
-from freshet.v1.release_pb2 import Receipt
+from freshet.v1.release_pb2 import Receipt, RecordLoadRequest
 
-NAMES = ["paced", "killed", "later", "grown", "imported", "other", "refused"]
+NAMES = ["paced", "killed", "later", "grown", "imported", "other", "refused", "partial", "half_imported"]
 
 
 @pytest.fixture(scope="module")
@@ -99,6 +99,26 @@ def test_a_table_whose_rows_wait_until_they_change_is_served_at_once(publisher, 
     with freshet.torch.attach(publisher, [], {"later": nn.Embedding(50, 8)}, initial=False):
         eventually(lambda: receipt("later").state == Receipt.STATE_WHOLE)
         assert not reader.lookup("later", range(50)).found.any()
+
+
+@pytest.mark.parametrize("is_trainer", [False, True])
+def test_rows_that_wait_until_they_change_end_no_first_load(publisher, receipt, is_trainer):
+    killed = RecordLoadRequest(name="killed", tables=["partial"], trainer=is_trainer)
+    publisher._origin(lambda: True).record_load(killed)
+    with pytest.raises(FreshetError, match="Attach with initial=True"):
+        freshet.torch.attach(publisher, [], {"partial": nn.Embedding(50, 8)}, initial=False).close()
+    assert receipt("partial").state == Receipt.STATE_FIRST_LOAD
+
+
+def test_rows_that_wait_until_they_change_make_up_for_no_killed_import(publisher, eventually, receipt):
+    items = nn.Embedding(50, 8)
+    publisher.publish("half_imported", range(20), items.weight.detach().numpy()[:20])
+    publisher._origin(lambda: True).record_load(RecordLoadRequest(name="killed", tables=["half_imported"]))
+    with freshet.torch.attach(publisher, [], {"half_imported": items}, initial=False):
+        eventually(lambda: receipt("half_imported").options)
+        assert receipt("half_imported").state == Receipt.STATE_OPEN
+    freshet.torch.attach(publisher, [], {"half_imported": items}).close()
+    assert receipt("half_imported").state == Receipt.STATE_WHOLE
 
 
 def test_a_refused_attach_opens_no_table(publisher, receipt):
