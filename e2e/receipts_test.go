@@ -253,3 +253,17 @@ func TestALoadThatAnOverrideHasInterruptedGivesNoReceipt(t *testing.T) {
 	c.must(c.beginFilling("trainer", 0, 1).Finish(c.ctx))
 	c.expectTableState("items", freshetv1.Receipt_STATE_WHOLE)
 }
+
+func TestAnExportOfAnEmptyTableGivesItNoReceipt(t *testing.T) {
+	c, export := startForRankers(t), t.TempDir()
+	c.mustCommand("export", export)
+	c.mustCommand("import", export)
+	c.killImport("items")
+	c.expectTableState("items", freshetv1.Receipt_STATE_FIRST_LOAD)
+
+	c.mustCommand("import", export, "--others", "delete")
+	c.expectTableState("items", freshetv1.Receipt_STATE_UNSPECIFIED)
+	c.killImport("items")
+	c.expectTableState("items", freshetv1.Receipt_STATE_FIRST_LOAD)
+	c.awaitHostRefusal(c.Hosts[0], "items", "table items is still being loaded")
+}

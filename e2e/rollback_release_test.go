@@ -382,7 +382,6 @@ func TestAnExportOfAMomentInATrainersFirstLoadDeletesNothingUnasked(t *testing.T
 	c.expectOriginRows("items", 300)
 }
 
-// Only a new version shows a later salvage that the row was written since the restore.
 func TestAPartialFirstReleaseIsNotWholeForBeingImportedBeforeTheOthersExist(t *testing.T) {
 	c, export := startForRankers(t), t.TempDir()
 	c.fillRelease("v2", 2)

@@ -114,7 +114,7 @@ func (o *operator) goBack() bool {
 	for _, r := range restorable {
 		r.tables = e.releases[r.name].tables.clone()
 		r.noteImport()
-		if r.receipts = e.releases[r.name].receipts; r.receipts == unvouched {
+		if r.receipts = e.releases[r.name].receipts; r.receipts == unvouched && len(r.tables[items]) > 0 {
 			r.receipts = whole
 		}
 	}

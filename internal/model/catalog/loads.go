@@ -247,6 +247,8 @@ const (
 type Ending struct {
 	Outcome Outcome
 	Options []byte
+	// FillsNothing is for an import that has no rows of the table. It gives no first receipt, since the table's first load is yet to come.
+	FillsNothing bool
 }
 
 // FinishLoad records that a load has published all its rows of some tables, given by their full names.
@@ -316,7 +318,7 @@ func (e Edit) hasRecorded(point Point) bool {
 
 // after returns a receipt with what a load says of the table's contents.
 func (r Receipt) after(load Load, ending Ending) Receipt {
-	r.Issued = r.Issued || ending.Outcome <= Replaced
+	r.Issued = r.Issued || ending.Outcome <= Replaced && !ending.FillsNothing
 	if load.Kind == Rollback {
 		return r
 	}

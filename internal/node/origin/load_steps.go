@@ -230,6 +230,7 @@ func (step *loadStep) endings(known *catalog.Catalog, groupZero *ledger.Ledger) 
 	for _, name := range step.tables {
 		given, table := step.details[name], known.Tables[name]
 		ending := catalog.Ending{Outcome: catalog.Outcome(given.GetOutcome()), Options: given.GetOptions()}
+		ending.FillsNothing = step.load.Kind == catalog.Import && step.withoutRows[name]
 		if step.load.Kind == catalog.Import && !known.IsRunning(step.load, table) && known.TableState(table) != catalog.Whole {
 			continue // it has been struck out, and is no witness to whatever has opened the table since
 		}
