@@ -112,6 +112,9 @@ func NewPublisher(ctx context.Context, origins []string, writer string, options 
 	return p, nil
 }
 
+// Epoch returns the one in which the writer was opened.
+func (p *Publisher) Epoch() uint64 { return p.lanes[0].epoch }
+
 // Close gives up on all batches that are still unacknowledged. It returns once those
 // that were sent have been answered or have expired, so none lands over a later publish.
 func (p *Publisher) Close() error {

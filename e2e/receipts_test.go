@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -227,7 +228,7 @@ func TestASalvageOfAnUnfinishedFirstImportIsNotWholeInANewCluster(t *testing.T) 
 	salvage := c.mustSalvage([]string{c.Hosts[0].Data})
 	c.restartOn(nil, c.Processes()...)
 	c.mustCommand("init")
-	c.awaitCommand("import", salvage)
+	c.checkCommandRefused("hosts refuse table items", "import", salvage)
 	c.expectTableState("items", freshetv1.Receipt_STATE_FIRST_LOAD)
 	c.awaitStatus("hosts refuse table items")
 }
@@ -266,4 +267,32 @@ func TestAnExportOfAnEmptyTableGivesItNoReceipt(t *testing.T) {
 	c.killImport("items")
 	c.expectTableState("items", freshetv1.Receipt_STATE_FIRST_LOAD)
 	c.awaitHostRefusal(c.Hosts[0], "items", "table items is still being loaded")
+}
+
+func TestATrainerStopsTheImportThatItMakesUpFor(t *testing.T) {
+	c := startForRankers(t)
+	importing := c.launch("import", c.checkpointOf(1, 70_000, 4), "--rate", "1Mbps", "--unpaced") // its second chunk waits for seconds
+	c.await(func() error {
+		if len(c.model()) == 0 {
+			return errors.New("the import has published no row")
+		}
+		return nil
+	})
+	c.must(importing.Process.Signal(syscall.SIGSTOP))
+	c.must(c.beginFilling("trainer", 0, 1).Finish(c.ctx))
+	c.expectTableState("items", freshetv1.Receipt_STATE_WHOLE)
+	rows := len(c.model())
+	c.must(importing.Process.Signal(syscall.SIGCONT))
+	if err := importing.Wait(); err == nil || len(c.model()) != rows {
+		t.Errorf("the import has added %d rows to a whole table, and ended with: %v", len(c.model())-rows, err)
+	}
+}
+
+func TestATrainerLeavesALaterImportUnderAKilledOnesNameAlone(t *testing.T) {
+	c := startForRankers(t)
+	c.killImport("items")
+	later := c.publisher("freshet-import")
+	c.beginFilling("trainer", 0, 1)
+	_, err := later.Publish(c.ctx, client.Batch{Table: "items", IDs: hundredUsers(0), Weights: make([]float32, 100*4)})
+	c.must(err)
 }

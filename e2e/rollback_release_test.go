@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -181,9 +180,7 @@ func TestAClusterThatWasLoadedFromAnExportBesideAnImportCanBeRolledBack(t *testi
 	c.mustCommand("export", export)
 	c.restartOn(nil, c.Processes()...)
 	c.mustCommand("init")
-	if output := c.mustCommand("import", export); !strings.Contains(output, "hosts refuse these tables") {
-		t.Errorf("the import says: %s", output)
-	}
+	c.checkCommandRefused("hosts refuse table items", "import", export)
 	c.mustCommand("release", "complete", "base", "--force")
 	loaded := c.awaitRestorePoint()
 	c.mustCommand("import", c.checkpointOf(2, 100, 4))

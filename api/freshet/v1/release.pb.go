@@ -318,7 +318,9 @@ type RecordLoadRequest struct {
 	// By full name, for any of the tables.
 	Details map[string]*LoadedTable `protobuf:"bytes,8,rep,name=details,proto3" json:"details,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// With finished: the revision in the answer to the load's beginning.
-	Began         uint64 `protobuf:"varint,9,opt,name=began,proto3" json:"began,omitempty"`
+	Began uint64 `protobuf:"varint,9,opt,name=began,proto3" json:"began,omitempty"`
+	// For an import: the epoch of its writer. A trainer that begins to fill one of its tables fences that epoch.
+	Epoch         uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +414,13 @@ func (x *RecordLoadRequest) GetDetails() map[string]*LoadedTable {
 func (x *RecordLoadRequest) GetBegan() uint64 {
 	if x != nil {
 		return x.Began
+	}
+	return 0
+}
+
+func (x *RecordLoadRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -1504,7 +1513,7 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\n" +
 	"room_bytes\x18\x03 \x01(\x04H\x00R\troomBytes\x88\x01\x01\x12#\n" +
 	"\rtightest_site\x18\x04 \x01(\tR\ftightestSiteB\r\n" +
-	"\v_room_bytes\"\xf3\x02\n" +
+	"\v_room_bytes\"\x89\x03\n" +
 	"\x11RecordLoadRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\tR\x06tables\x12\x1a\n" +
@@ -1514,7 +1523,9 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\x06writer\x18\x06 \x01(\tR\x06writer\x12\x10\n" +
 	"\x03ids\x18\a \x01(\x06R\x03ids\x12D\n" +
 	"\adetails\x18\b \x03(\v2*.freshet.v1.RecordLoadRequest.DetailsEntryR\adetails\x12\x14\n" +
-	"\x05began\x18\t \x01(\x04R\x05began\x1aS\n" +
+	"\x05began\x18\t \x01(\x04R\x05began\x12\x14\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\x04R\x05epoch\x1aS\n" +
 	"\fDetailsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.freshet.v1.LoadedTableR\x05value:\x028\x01\"\xab\x02\n" +

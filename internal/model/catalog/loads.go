@@ -36,6 +36,8 @@ type Load struct {
 	// IDs is a hash. An import with no Writer is from before there were receipts, and any import or rollback ends it.
 	Writer string `json:",omitzero"`
 	IDs    uint64 `json:",omitzero"`
+	// Epoch is that of an import's Writer, or zero.
+	Epoch uint64 `json:",omitzero"`
 	// Began is the revision at which it last opened a table.
 	Began uint64 `json:",omitzero"`
 	// Overrides changes with each override of any group, and is as it was when the load began. An override may lose acknowledged rows.

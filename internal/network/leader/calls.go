@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -109,6 +111,22 @@ func (f *Finder) OpenWriter(ctx context.Context, writer string, groups int) (epo
 		})
 	}
 	return epoch, calls.Wait()
+}
+
+// FenceEpoch ends one epoch of a writer in every group, and leaves any later one alone.
+func (f *Finder) FenceEpoch(ctx context.Context, writer string, epoch uint64, groups int) error {
+	stamp := batch.NewStamp(writer, epoch+1)
+	calls, ctx := errgroup.WithContext(ctx)
+	for group := range groups {
+		calls.Go(func() error {
+			_, err := f.Publish(ctx, &freshetv1.PublishToGroupRequest{Group: uint32(group), Stamp: stamp})
+			if code := status.Code(err); code == codes.FailedPrecondition || code == codes.InvalidArgument {
+				return nil // that epoch has ended already, or never began
+			}
+			return err
+		})
+	}
+	return calls.Wait()
 }
 
 // awaitLeaders lets a new client send all its openings at once. Each node asks group 0 about

@@ -125,6 +125,9 @@ func (s *releaseService) takeTurn(ctx context.Context, steps []*loadStep) (revis
 		step.err = step.check(known)
 		return step.err != nil
 	})
+	if err := s.fenceOvertakenImports(ctx, known, steps); err != nil {
+		return 0, err
+	}
 	held, err := s.tablesHeldBefore(ctx, known, steps)
 	if err != nil {
 		return 0, err
@@ -177,6 +180,33 @@ func (step *loadStep) check(known *catalog.Catalog) error {
 // A trainer names its towers too as being without rows, so that hosts answer from them at once, but it always publishes those.
 func (step *loadStep) leavesRowsOut(known *catalog.Catalog, name string) bool {
 	return step.load.Kind == catalog.Trainer && step.withoutRows[name] && !known.Tables[name].Dense()
+}
+
+// fenceOvertakenImports stops the imports that a beginning trainer will make up for, those of the same turn too.
+// Nothing tells a killed import from a slow one, and a slow one would go on to write over a table that passes for whole.
+func (s *releaseService) fenceOvertakenImports(ctx context.Context, known *catalog.Catalog, steps []*loadStep) error {
+	taken, imports := map[row.Table]bool{}, slices.Clone(known.Receipts.Loads)
+	for _, step := range steps {
+		if step.finished {
+			continue
+		}
+		begun := step.load
+		for _, name := range step.tables {
+			begun.Tables = append(begun.Tables, known.Tables[name])
+			if step.load.Kind == catalog.Trainer && !step.leavesRowsOut(known, name) {
+				taken[known.Tables[name]] = true
+			}
+		}
+		imports = append(imports, begun)
+	}
+	for _, load := range imports {
+		if load.Epoch != 0 && slices.ContainsFunc(load.Tables, func(table row.Table) bool { return taken[table] }) {
+			if err := s.origin.leaders.FenceEpoch(ctx, load.Writer, load.Epoch, s.origin.shape.Groups); err != nil {
+				return asStatus(err)
+			}
+		}
+	}
+	return nil
 }
 
 // tablesHeldBefore returns the tables that have rows, if some step opens one that has no receipt.

@@ -74,6 +74,9 @@ func checkWithinModel(known *catalog.Catalog, model string, request any) (refusa
 		}
 		return checkTableOfModel(known, model, part.Table)
 	case *freshetv1.RecordLoadRequest:
+		if part.Epoch != 0 {
+			refusal = checkWriterOfModel(model, part.Writer)
+		}
 		for _, table := range part.Tables {
 			refusal = cmp.Or(refusal, checkTableOfModel(known, model, table))
 		}

@@ -45,6 +45,9 @@ func parseLoadStep(request *freshetv1.RecordLoadRequest) (*loadStep, error) {
 	if step.load.Writer == "" {
 		return nil, errors.New("writer: give one, or a name")
 	}
+	if request.Writer != "" {
+		step.load.Epoch = request.Epoch
+	}
 	if request.Trainer {
 		step.writer, step.load = step.load.Writer, catalog.Load{Kind: catalog.Trainer, Began: request.Began}
 	}

@@ -190,7 +190,10 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 			return nil, fmt.Errorf("no weights were published: %w", err)
 		}
 	}
-	if err := run.load(ctx, files); err != nil {
+	if err := run.load(ctx, files); errors.Is(err, client.ErrFenced) {
+		return nil, fmt.Errorf("%w; some rows may have been published. If a trainer has attached to these tables since, its rows replace the import's: "+
+			"stop it before you run the command again", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("%w; some rows may have been published: run the command again to finish it", err)
 	}
 	if err := run.giveReceipts(ctx, files, record); err != nil {

@@ -23,6 +23,9 @@ func (m *importer) openTables(ctx context.Context, files *contents) (_ *freshetv
 		return nil, nil
 	}
 	record := &freshetv1.RecordLoadRequest{Name: strings.TrimRight(slices.Min(m.Paths), "/"), Writer: m.Name}
+	if m.publisher != nil {
+		record.Epoch = m.publisher.Epoch()
+	}
 	if !paths.InBucket(record.Name) {
 		if record.Name, err = filepath.Abs(record.Name); err != nil {
 			return nil, err

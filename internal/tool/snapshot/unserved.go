@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 )
@@ -60,6 +61,9 @@ func (m *importer) checkServed(ctx context.Context, files *contents) error {
 	if err != nil {
 		return err
 	}
+	if err := m.checkNotRefused(ctx, files, r.releases); err != nil {
+		return err
+	}
 	return r.checkServed(func(release string) bool {
 		ctx, cancel := context.WithTimeout(ctx, silencePatience)
 		defer cancel()
@@ -68,4 +72,21 @@ func (m *importer) checkServed(ctx context.Context, files *contents) error {
 			return listed.Name == release && slices.ContainsFunc(listed.Regions, (*freshetv1.RegionRelease).GetNext)
 		})
 	})
+}
+
+// checkNotRefused fails if the files had only a part of a live table's first load, so that hosts refuse it.
+func (m *importer) checkNotRefused(ctx context.Context, files *contents, releases []*freshetv1.Release) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	receipts, err := m.Origin.Receipts(ctx, time.Time{})
+	if err != nil {
+		return err
+	}
+	for _, table := range files.tables {
+		isLiveNowhere := slices.ContainsFunc(releases, func(r *freshetv1.Release) bool { return r.Name == table.Release() && len(r.LiveIn) == 0 })
+		if receipt := receipts[table.Name]; receipt.GetState() == freshetv1.Receipt_STATE_FIRST_LOAD && !isLiveNowhere {
+			return fmt.Errorf("%w: hosts refuse table %s, since %s", ErrUnserved, table.Name, receipt.Reason)
+		}
+	}
+	return nil
 }
