@@ -82,7 +82,7 @@ func (l Load) Reason(release string) string {
 	case HalfLoaded:
 		return fmt.Sprintf("the export or salvage %q was made during a load: import one that is whole, or run %s if it has all the rows", l.Name, force)
 	case Lost:
-		return "the origin was restored after it was filled: import all of it again or start its trainer, or run " + force + " if it has all the rows by now"
+		return "the origin was restored after it was filled: import all of it again with --others delete, or start its trainer, or run " + force + " if it has all the rows by now"
 	}
 	return fmt.Sprintf("the import of %q has not finished: wait for it or run it again, or run %s if its rows are not needed", l.Name, force)
 }
