@@ -686,3 +686,9 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 701: [Deletes of a shared row starved a far writer](701-deletes-starve-a-far-writer.md)
 - 702: [A restore that could not switch left the wrong release live, and succeeded](702-restore-leaves-the-wrong-release-live.md)
 - 703: [A write was acknowledged at a version at which its row was not found](703-yielded-row-was-not-found.md)
+- 730: [A mirror with `initial=False` gave a receipt to a part of a model](730-mirror-without-rows-gives-a-receipt.md)
+- 731: [An attach to another table kept hosts refusing a table that had been imported whole](731-attach-elsewhere-keeps-a-table-refused.md)
+- 732: [An export gave a receipt to a table that had never been filled](732-empty-export-gives-a-receipt.md)
+- 733: [An import went on writing over a table that a later trainer had made whole](733-import-goes-on-beside-a-later-attach.md)
+- 734: [A restore from the middle of a first load succeeded, while hosts refused the table](734-restore-of-a-part-succeeds.md)
+- 735: [A salvage of a term's other future can prove a receipt](735-other-future-proves-a-receipt.md)
