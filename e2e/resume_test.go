@@ -130,6 +130,7 @@ func TestARollbackAndAnExportReachBackPastAResume(t *testing.T) {
 	c := startWithHistory(t, smallest())
 	trainer := newTrainer(c.publisher("trainer"))
 	c.train(trainer)
+	c.completeBase()
 	wanted, point := trainer.model(), c.awaitRestorePoint()
 	c.train(trainer)
 	c.resumeWithAnEmptiedRelay()

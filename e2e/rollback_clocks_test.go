@@ -98,6 +98,7 @@ func TestATimeBeforeARebootOfAllOriginMachinesIsRestoredOnlyOnTheOperatorsWord(t
 	c := startWithHistory(t, plan)
 	trainer := newTrainer(c.publisher("trainer"))
 	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	c.completeBase()
 	wanted, point := trainer.model(), c.awaitRestorePoint()
 	c.publishUsers(trainer, 2, hundredUsers(50), nil)
 	c.awaitEqual(trainer)

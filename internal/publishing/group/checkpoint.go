@@ -224,6 +224,9 @@ func (m *member) saveCheckpoint(then func()) {
 	m.saving = true
 	index, held, name := m.handed.Index, m.condition.Held, m.checkpointName()
 	m.freeze(func(image Image, save func(io.Writer) error) {
+		if m.node.shortOfRoom() {
+			image.Limit(0)
+		}
 		var err error
 		m.node.run(CheckpointLane, func(time.Duration) error {
 			err = checkpoint.Write(m.node.options.Folder, name, name, save)

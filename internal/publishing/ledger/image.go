@@ -91,6 +91,21 @@ func (l *Ledger) Freeze() group.Image {
 
 func (m *image) Limit(ratio float64) { m.backlogRatio = ratio }
 
+// summaryWithinLimit leaves out the versions' tags if the disk has no room to spare for them. A node keeps room only
+// for its rows, and must be able to cut its log. The runs' tags still show every loss but one within a single second.
+func (m *image) summaryWithinLimit() summary {
+	var held int64
+	for _, c := range m.copies {
+		_, bytes := c.Unsaved()
+		held += bytes
+	}
+	limited := m.summary
+	if float64(len(limited.Lineage.VersionTags)) > m.backlogRatio*float64(max(held, 1)) {
+		limited.Lineage.VersionTags = nil
+	}
+	return limited
+}
+
 func (m *image) Save(w io.Writer) error {
 	m.ledger.dropping.RLock()
 	defer m.ledger.dropping.RUnlock()
@@ -101,7 +116,7 @@ func (m *image) Save(w io.Writer) error {
 		return group.ErrMemory
 	}
 	slices.SortFunc(m.summary.Writers, byActivity)
-	err := writeSection(w, func(w io.Writer) error { return json.NewEncoder(w).Encode(m.summary) })
+	err := writeSection(w, func(w io.Writer) error { return json.NewEncoder(w).Encode(m.summaryWithinLimit()) })
 	if m.summary.lineageSum() != m.sum || m.catalog.Damaged() || slices.ContainsFunc(m.summary.Writers, func(w writer) bool { return w.damaged() }) {
 		m.ledger.MarkDamaged()
 		return group.ErrMemory

@@ -18,8 +18,9 @@ from freshet.torch.copies import RowsCopy
 ROWS = 4096
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def cluster():
+    """Each test has its own, since a mirror publishes nothing if an earlier test has left the origin its weights."""
     tables = [{"name": "users", "format": "fp32", "dimension": 8}, {"name": "tower", "format": "fp32", "dense": True}]
     with Cluster(tables) as cluster:
         yield cluster
