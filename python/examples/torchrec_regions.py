@@ -76,14 +76,6 @@ def train(rank: int, origins: list[str], folder: Path) -> None:
     dist.destroy_process_group()
 
 
-def has_the_model(reader: freshet.Reader) -> bool:
-    """Hosts refuse a table until every rank's first rows have arrived."""
-    try:
-        return all(reader.lookup(table, [0]).found[0] for table in (*TABLES, "bottom", "top"))
-    except freshet.UnansweredError:
-        return False
-
-
 def make_ranker(reader: freshet.Reader) -> freshet.torch.Ranker:
     model = build_model().eval()
     sparse = model.sparse_arch
@@ -98,7 +90,7 @@ def serve(cluster: Cluster, readers: dict[str, freshet.Reader], ranks: Any) -> N
 
     def scores() -> dict[str, torch.Tensor]:
         for region, reader in readers.items():
-            if region not in rankers and has_the_model(reader):
+            if region not in rankers and all(reader.lookup(table, [0]).found[0] for table in ("bottom", "top")):
                 rankers[region] = make_ranker(reader)
         return {region: ranker(dense, sparse) for region, ranker in rankers.items()}
 
