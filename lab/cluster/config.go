@@ -139,7 +139,7 @@ func (c Config) sections() section {
 	if setting.NoBound {
 		staleness["bound"] = "off"
 	}
-	origin := section{"site": scenario.TrainingSite, "networks": c.networks(scenario.TrainingSite), "nodes": c.nodes(scenario.Origin, scenario.TrainingSite)}
+	origin := c.withNetworks(scenario.TrainingSite, section{"site": scenario.TrainingSite, "nodes": c.nodes(scenario.Origin, scenario.TrainingSite)})
 	if c.Egress > 0 {
 		origin["egress"] = rate(c.Egress)
 	}
@@ -150,7 +150,7 @@ func (c Config) sections() section {
 	}
 	var regions, links []section
 	for _, region := range setting.RegionNames() {
-		regions = append(regions, section{"name": region, "networks": c.networks(region), "relays": c.nodes(scenario.Relay, region)})
+		regions = append(regions, c.withNetworks(region, section{"name": region, "relays": c.nodes(scenario.Relay, region)}))
 	}
 	for _, link := range setting.Links() {
 		links = append(links, section{"from": link.From, "to": link.To, "budget": rate(cmp.Or(c.Budgets[link], unlimited))})

@@ -16,7 +16,7 @@ from freshet.reader import Reader
 from freshet.releases import name_in
 from freshet.rows import Rows
 from freshet.slots import IdSpace
-from freshet.torch import calls, loaded_towers, table_options
+from freshet.torch import calls, first_loads, loaded_towers, table_options
 from freshet.torch.connections import reader_named
 from freshet.torch.exports import is_exported_with_towers
 from freshet.torch.record import Facts
@@ -95,7 +95,7 @@ def _run(ids: list[torch.Tensor], sources: str, connection: str) -> list[torch.T
     reader = reader_named(connection)
     unchecked = {source.table: stand_ins for source in inputs if (stand_ins := _check_before(reader, source))}
     while True:
-        answers = reader.lookup_many({question.source.table: question.ids() for question in questions})
+        answers = first_loads.lookup_many(reader, {question.source.table: question.ids() for question in questions})
         is_whole = [question.take(answers[question.source.table]) for question in questions]
         if all(is_whole):
             break
