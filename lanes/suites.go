@@ -23,11 +23,11 @@ type lane struct {
 
 var (
 	// clusters is for real processes in real time, whose leases lapse if the cores are full.
-	clusters = &lane{name: "clusters", share: 21, load: 0.8, leastCores: 0.8, usual: timing{seconds: 60, cores: 1.25}}
+	clusters = &lane{name: "clusters", share: 20, load: 0.8, leastCores: 0.8, usual: timing{seconds: 60, cores: 1.25}}
 	// quiet is for tests that count what happens in real time, or that fill several cores themselves.
 	quiet = &lane{name: "quiet", share: 4, load: 0, leastCores: 1, usual: timing{seconds: 1, cores: 1}}
 	// python starts clusters too, without the race detector.
-	python = &lane{name: "python", share: 5, load: 0.9, leastCores: 0.5, usual: timing{seconds: 90, cores: 1}}
+	python = &lane{name: "python", share: 6, load: 0.9, leastCores: 0.5, usual: timing{seconds: 90, cores: 1}}
 	// units mostly computes, but some of its tests wait for real sockets and timers.
 	units = &lane{name: "units", share: 2, load: 1, leastCores: 0.25, usual: timing{seconds: 1, cores: 1}}
 	// spare is for tests in simulated time, which cannot tell that they were kept waiting.
