@@ -692,3 +692,9 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 733: [An import went on writing over a table that a later trainer had made whole](733-import-goes-on-beside-a-later-attach.md)
 - 734: [A restore from the middle of a first load succeeded, while hosts refused the table](734-restore-of-a-part-succeeds.md)
 - 735: [A salvage of a term's other future can prove a receipt](735-other-future-proves-a-receipt.md)
+- 720: [Random weights passed for a checkpoint](720-random-weights-pass-for-a-checkpoint.md)
+- 721: [Rankers scored a restarted trainer's rows with the old options](721-restart-with-other-options.md)
+- 722: [Compiled code hid the reads of replaced weights](722-compiled-code-hides-replaced-weights.md)
+- 723: [A rollback kept the options of the model that it had undone](723-rollback-keeps-later-options.md)
+- 724: [A ranker serves its own value of a buffer that is not persistent](724-unsaved-buffer-changed-before-attach.md)
+- 725: [A renorm in compiled code is taken for an edit](725-compiled-renorm-is-taken-for-an-edit.md)

@@ -25,7 +25,9 @@ REFUSAL = "restarts without its checkpoint"
 @pytest.fixture(scope="module")
 def cluster():
     tables = [{"name": name, "dimension": 8, **kind} for name, kind in KINDS.items()]
-    tables += [{"name": name, "format": "fp32", "dimension": 8} for name in ("first", "second", "resumed", "small", "bags")]
+    tables += [
+        {"name": name, "format": "fp32", "dimension": 8} for name in ("first", "second", "resumed", "small", "bags")
+    ]
     with Cluster([*tables, {"name": "tower", "format": "fp32", "dense": True}], budget="1Gbps") as cluster:
         yield cluster
 
