@@ -203,6 +203,7 @@ func TestARescueEndsTheImportThatTheBackupCaughtRunning(t *testing.T) {
 	backups := c.backUpOrigin()
 	c.awaitCommand("import", checkpoint)
 	c.awaitRegionRows(70_000 + 3)
+	c.awaitItemServed(1) // until then the region cannot show that it has them all, and nor can its salvage
 	c.restoreAndOverride(backups)
 	c.checkCommandRefused("has no rows of table items, or not all", "reopen")
 	c.mustCommand("import", c.salvageQuarantined(c.Relays["europe"]...))
@@ -387,7 +388,7 @@ func TestAPartialFirstReleaseIsNotWholeForBeingImportedBeforeTheOthersExist(t *t
 	c.mustCommand("export", export)
 	c.restartOn(nil, c.Processes()...)
 	c.mustCommand("init")
-	c.awaitCommand("import", export, "--table", "items")
+	c.checkCommandRefused("hosts refuse table items", "import", export, "--table", "items")
 	c.awaitCommand("release", "create", "v2", "--table", "items=fp16:8")
 	c.awaitTableKnown("items@v2", c.Origins)
 	c.mustCommand("import", export, "--table", "items@v2,tower@v2")
