@@ -253,3 +253,22 @@ func TestOnlyAResumeLetsARowBeShownUnderALaterEra(t *testing.T) {
 		t.Error("an old value, or a version that no resume explains, passes")
 	}
 }
+
+// A rollback's rows are read back from the origin. If a resume comes between, that shows them under its own version.
+func TestARowThatIsSettledWithNoVersionTakesThatOfAHostFromBeforeAResume(t *testing.T) {
+	for settled, want := range map[uint64]bool{perEra + 30: false, 0: true} {
+		s := newStory(t)
+		s.publish(1, "bad", 10)
+		s.record.Begin(0, 2)
+		s.record.Send(0, bytesOf("restored"))
+		s.record.ExpectResume()
+		s.record.Settle(0, settled, 3)
+		isSound := func(version uint64, value string) bool {
+			finding, _ := s.record.Check(Answer{Version: version, Value: bytesOf(value), Host: rand.Uint32()})
+			return len(finding.Broken) == 0
+		}
+		if isSound(20, "restored") != want || !isSound(perEra+30, "restored") || isSound(perEra+30, "bad") {
+			t.Errorf("settled at %d, it is misjudged", settled)
+		}
+	}
+}
