@@ -17,7 +17,7 @@ All gave the trainer's scores, apart from these:
 
 Every weight of a model counted its steps, so a call could be checked for zeros, torn towers and mixed releases. Six threads called an eager and two compiled rankers, with and without autocast, under a bound of 10 s.
 Meanwhile the trainer was killed twice and restarted from a checkpoint, a host, both relays and an origin node were killed, and the release was switched and switched back.
-The first check looked each row up twice, and so reported wrong scores whenever a row changed in between. That was the script's fault.
+The first check looked each row up twice, and so reported wrong scores whenever a row changed in between. That was the script's fault. With one lookup, all 17,897 answers were right, and 94 calls were refused.
 Threads that make their first compiled calls together, in two modes of autocast, had one graph compiled up to eight times, and under `fullgraph` a call raised. `cce6a6c3` compiled as often. The cause was not found, and the manual now says to warm up first.
 
 ## Settings
