@@ -107,10 +107,18 @@ func (v *findings) learnFromReaders() {
 	}
 }
 
+// mayBeRaised says whether an override or a resume that came after a write can have given its value the version of an answer.
+// A resume gives only the first version of its era. After an override, a salvage may bring a value back under any.
+func (v *findings) mayBeRaised(w *write, s Seen) bool {
+	i, _ := v.find(s.Row, s.Version)
+	firstOfEra := i == 0 || v.facts[s.Row][i-1].Version/era < s.Version/era
+	return slices.ContainsFunc(v.Overrides, func(end moment) bool { return w.Sent < end && (firstOfEra || !slices.Contains(v.Resumes, end)) })
+}
+
 // origin returns the write, if any, that a value with no acknowledged version came from.
 func (v *findings) origin(a Answer, s Seen) *write {
 	restamped := func(w *write) bool {
-		return w.version/era < s.Version/era && slices.ContainsFunc(v.Overrides, func(end moment) bool { return w.Sent < end })
+		return w.version/era < s.Version/era && v.mayBeRaised(w, s)
 	}
 	var best *write
 	for i := range v.writes[s.Row] {
@@ -133,7 +141,7 @@ func (v *findings) explain(a Answer, s Seen) {
 	if w.Sent > w.fencedAt {
 		v.breach("fencing", "%s was replaced or stopped at %s, but %s served its write of %s from %s", w.Writer, seconds(w.fencedAt), v.Hosts[a.Host].Name, v.name(s.Row), seconds(w.Sent))
 	}
-	overridden := slices.ContainsFunc(v.Overrides, func(end moment) bool { return w.Sent < end }) && s.Version >= era && !v.eraHadBegun(s, w.Sent)
+	overridden := v.mayBeRaised(w, s) && s.Version >= era && !v.eraHadBegun(s, w.Sent)
 	if overridden && w.acked {
 		// An override may bring back an older value only in place of ones that were lost.
 		for _, f := range v.facts[s.Row] {

@@ -434,8 +434,9 @@ func (r *run) commandAt(n *node, limit time.Duration, args ...string) string {
 	output, err := exec.CommandContext(ctx, full[0], full[1:]...).CombinedOutput()
 	r.logf("freshet %s: %v\n%s", strings.Join(args, " "), err, output)
 	if args[0] == "resume" && (strings.Contains(string(output), "goes on without") || err != nil && !strings.Contains(string(output), "not on its newest")) {
+		end := r.now()
 		r.update(func(record *Record) {
-			record.Overrides, record.Resumes = append(record.Overrides, r.now()), append(record.Resumes, r.now())
+			record.Overrides, record.Resumes = append(record.Overrides, end), append(record.Resumes, end)
 		})
 	}
 	if err != nil {
