@@ -72,7 +72,7 @@ func (l *Ledger) commit(now time.Duration, data []byte, by author) (version row.
 	if err := l.checkNotStopped(p); err != nil {
 		return 0, err
 	}
-	if p.Has(entry.Rescue) && l.changes.Written > row.Version(p.After) {
+	if p.Has(entry.Rescue) && max(l.changes.Written, l.changes.Salvages.Compared[p.Table]) > row.Version(p.After) {
 		return 0, errOvertaken
 	}
 	next := l.version.Next(time.Unix(p.Second, 0))

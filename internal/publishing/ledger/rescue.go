@@ -94,7 +94,7 @@ func (v Verdict) onlyIf(proved bool) Verdict {
 }
 
 // errOvertaken has the caller judge again.
-var errOvertaken = fmt.Errorf("rows were published after the salvaged ones were compared: %w", group.ErrBusy)
+var errOvertaken = fmt.Errorf("rows were published or compared after the salvaged ones were judged: %w", group.ErrBusy)
 
 // SalvageEntry returns the entry that comes before some of a salvage's rows are judged. Give its version to AsRescue.
 func SalvageEntry(wall time.Time, id uint64) []byte {

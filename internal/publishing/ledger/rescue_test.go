@@ -226,6 +226,18 @@ func TestARescueThatATrainerOvertakesWritesNothing(t *testing.T) {
 	f.expect(2, uint64(newer))
 }
 
+// The import reads the row before the rescue's entry is applied, finds it right, and never looks again.
+func TestARescueThatAComparisonOvertakesWritesNothing(t *testing.T) {
+	f := newFixture(t)
+	judgedAt := f.mustApply(changeOfRow(noon, 1, 2))
+	f.mustApply(ComparisonEntry(noon, []row.Table{table}), nil)
+	data, _ := changeOfRow(noon, 1, 1)
+	if _, err := f.Apply(0, entry.AsRescue(data, judgedAt)); !errors.Is(err, errOvertaken) {
+		t.Errorf("got %v", err)
+	}
+	f.expect(2, uint64(judgedAt))
+}
+
 func TestANewClustersRowsSupersedeNoSalvageOfTheOldOne(t *testing.T) {
 	f := newFixture(t)
 	f.mustApply(changeOfRow(noon.Add(time.Hour), 1, 1))

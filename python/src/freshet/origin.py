@@ -56,10 +56,18 @@ class OriginReader:
                 answer = self._ask(group, Node.read, request, read_intact)
                 for position, value in zip(some.tolist(), answer.values, strict=True):
                     values[position] = value
-            if to_compare:
-                note = NoteComparisonRequest(group=group, tables=[table.name])
-                self._ask(group, Node.note_comparison, note, lambda asked, answer: True)
+            if to_compare:  # again, in case the origin has been restored since begin_comparison
+                self._note_comparison(table, group)
         return values
+
+    def begin_comparison(self, table: Table) -> None:
+        """Must come before the caller finds any of the table's rows right, or rightly absent."""
+        for group in range(self._groups):
+            self._note_comparison(table, group)
+
+    def _note_comparison(self, table: Table, group: int) -> None:
+        note = NoteComparisonRequest(group=group, tables=[table.name])
+        self._ask(group, Node.note_comparison, note, lambda asked, answer: True)
 
     def list_ids(self, table: Table) -> Iterator[Ids]:
         """Yields the ids of all the table's rows, a page at a time."""

@@ -402,6 +402,7 @@ class Sender:
 
     def _survey(self, changes: Changes) -> list[Batch]:
         """Finds out whether the origin has rows of a table, and returns any delete of those that the model lacks."""
+        self._origin.begin_comparison(changes.table)
         unwanted = []
         for ids in self._origin.list_ids(changes.table):
             self.progress_at = time.monotonic()

@@ -5,6 +5,7 @@ import signal
 import subprocess
 
 import numpy as np
+import pytest
 import torch
 from torch import nn
 
@@ -13,8 +14,10 @@ from freshet import Publisher
 from freshet.local import Cluster
 
 
-def test_a_merge_replaces_no_row_that_a_mirror_found_right_on_a_backup(eventually, tmp_path):
-    users, ids = nn.Embedding.from_pretrained(torch.ones(50, 4)), np.arange(50, dtype=np.uint64)
+# With an empty backup the mirror reads no row. It finds right only that the 30 ids which its model lacks are absent.
+@pytest.mark.parametrize(("rows", "backed_up"), [(50, 50), (20, 0)])
+def test_a_merge_replaces_no_row_that_a_mirror_found_right_on_a_backup(eventually, tmp_path, rows, backed_up):
+    users, ids = nn.Embedding.from_pretrained(torch.ones(rows, 4)), np.arange(50, dtype=np.uint64)
     with Cluster([{"name": "users", "format": "fp32", "dimension": 4}], copies=1) as cluster:
 
         def run(*arguments):
@@ -42,7 +45,8 @@ def test_a_merge_replaces_no_row_that_a_mirror_found_right_on_a_backup(eventuall
             for node in nodes:
                 node.start()
 
-        assert attach() == 50
+        if backed_up:
+            assert attach() == backed_up
         (host,), restored = cluster.hosts, cluster.origins + cluster.relays
         restart(restored, cluster.folder, tmp_path)
         with Publisher(cluster.origin_addresses, "lost", timeout=60) as publisher:
@@ -57,10 +61,10 @@ def test_a_merge_replaces_no_row_that_a_mirror_found_right_on_a_backup(eventuall
         # Only the host is ahead, and it is away, so nothing shows that this is a backup.
         restart(restored, tmp_path, cluster.folder)
         eventually(lambda: run("resume").returncode == 0)
-        assert attach() == 0
+        assert attach() == rows - backed_up
         merge = run("import", tmp_path / "saved", "--doubtful=merge")
         assert weights_at_the_origin() == {1}
         assert merge.returncode != 0
-        assert "50 rows were left as the origin has them" in merge.stderr
+        assert f"{50 - rows + backed_up} rows were left as the origin has them" in merge.stderr
         assert run("import", tmp_path / "saved", "--doubtful=merge", "--unproven=take").returncode == 0
-        assert weights_at_the_origin() == {2}
+        assert weights_at_the_origin() == ({2} if backed_up else {1, 2})
