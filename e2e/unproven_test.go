@@ -43,6 +43,25 @@ func TestASalvageReplacesNoRowThatAnImportFoundRight(t *testing.T) {
 	c.checkSameValues(trainer.model())
 }
 
+// The backup is from before the bad training, so the rollback finds every row right, and writes none.
+func TestASalvageAsksAfterARollbackThatChangedNoRow(t *testing.T) {
+	c := startWithHistory(t, smallest())
+	trainer, ids := newTrainer(c.publisher("trainer")), hundredUsers(0)
+	c.publishUsers(trainer, 1, ids, nil)
+	good, point := trainer.model(), c.awaitRestorePoint()
+	backups := c.backUpOrigin()
+	c.publishUsers(trainer, 2, ids, nil)
+	bad := c.salvageEuropeOnceEqual(trainer)
+	c.restartOn(backups, c.Processes()...)
+	c.resume()
+	c.mustCommand("rollback", "--to", point)
+	c.mustCommand("rollback", "--resume-writers")
+
+	c.checkCommandRefused("--doubtful", "import", bad)
+	c.checkCommandRefused("--unproven keep", "import", bad, "--doubtful", "merge")
+	c.checkSameValues(good)
+}
+
 // A trainer deletes half of the rows after a rescue. The salvage comes only when their tombstones are gone.
 func TestASalvageAsksOfTheRowsThatTheOriginLacksOnceItHasDroppedTombstones(t *testing.T) {
 	plan := smallest()

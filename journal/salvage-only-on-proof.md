@@ -18,7 +18,7 @@ Each row in doubt has a verdict for a merge and one for a rebase: keep, take or 
 - **Take** needs that nobody has compared the table since the fork.
 - Anything else is **unproven.** The row stays, the command fails, and `--unproven keep` or `take` decides those rows alone.
 
-An import and a mirror call `NoteComparison`, which takes a version in each group's log. A rollback's stop is in that log already.
+An import and a mirror call `NoteComparison`, which takes a version in each group's log. So does a rollback, which at first [relied on its stop](bugs/713-salvage-undoes-a-rollback-of-no-rows.md).
 A salvage's rows are also renewed by their next write, as all rows are after an override. Otherwise a trainer's publish of the same bytes would leave no trace.
 
 One case keeps a row without asking twice: a merge never makes a delete of a row that the origin may have changed. It counts it as in doubt.

@@ -686,3 +686,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 701: [Deletes of a shared row starved a far writer](701-deletes-starve-a-far-writer.md)
 - 702: [A restore that could not switch left the wrong release live, and succeeded](702-restore-leaves-the-wrong-release-live.md)
 - 703: [A write was acknowledged at a version at which its row was not found](703-yielded-row-was-not-found.md)
+- 710: [After a resume, the audit passed an old value over a later write](710-audit-excuses-old-values-after-a-resume.md)
+- 711: [A merge added rows that a mirror had found rightly absent](711-merge-adds-rows-to-a-mirrors-empty-table.md)
+- 712: [A merge in flight could land over a row that an import had just found right](712-merge-in-flight-passes-a-comparison.md)
+- 713: [A salvage undid, unasked, a rollback that had changed no row](713-salvage-undoes-a-rollback-of-no-rows.md)

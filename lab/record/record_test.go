@@ -253,3 +253,18 @@ func TestOnlyAResumeLetsARowBeShownUnderALaterEra(t *testing.T) {
 		t.Error("an old value, or a version that no resume explains, passes")
 	}
 }
+
+func TestALossOrAStepBackwardIsCaughtAfterAResume(t *testing.T) {
+	const resumed = perEra + 30
+	s := newStory(t)
+	s.publish(10, "old", 10)
+	s.record.ExpectResume()
+	s.expect(answer(1, 20, 20, "old", resumed), 0)
+	s.expect(answer(1, 21, 21, "old", 10), 0, tally.Forward)
+	s.publish(30, "new", resumed+10)
+	s.expect(answer(2, 40, 40, "old", resumed+20), 900, tally.Published)
+	s.expect(answer(3, 140, 140, "old", resumed), 110, tally.Fresh)
+	if s.record.IsLast(0, resumed+20, bytesOf("old")) {
+		t.Error("a host that has lost the last publish has converged")
+	}
+}

@@ -40,9 +40,10 @@ func (s *rollbackService) RollBackGroup(ctx context.Context, request *freshetv1.
 	switch request.Step {
 	case freshetv1.RollBackGroupRequest_STEP_CHECK, freshetv1.RollBackGroupRequest_STEP_COUNT:
 		err = s.examineHistory(ctx, view, request, response)
-	case freshetv1.RollBackGroupRequest_STEP_STOP, freshetv1.RollBackGroupRequest_STEP_RESUME:
-		resumed := request.Step == freshetv1.RollBackGroupRequest_STEP_RESUME
-		_, err = o.proposeAndWait(ctx, number, ledger.StopEntry(request.Release, request.Id, request.To.AsTime(), resumed))
+	case freshetv1.RollBackGroupRequest_STEP_STOP:
+		err = s.stopWriters(ctx, request)
+	case freshetv1.RollBackGroupRequest_STEP_RESUME:
+		_, err = o.proposeAndWait(ctx, number, ledger.StopEntry(request.Release, request.Id, request.To.AsTime(), true))
 	case freshetv1.RollBackGroupRequest_STEP_RESTORE:
 		response.Restored, err = s.restoreSome(ctx, view, request)
 	}
@@ -51,6 +52,18 @@ func (s *rollbackService) RollBackGroup(ctx context.Context, request *freshetv1.
 	response.Finished = stop.ID == request.Id && stop.Finished()
 	response.WritersStopped = stop.ID != 0 && !stop.Resumed
 	return response, asStatus(err)
+}
+
+// stopWriters also notes a comparison. A rollback may find all of a group's rows right, and a salvage must not replace those unasked.
+func (s *rollbackService) stopWriters(ctx context.Context, request *freshetv1.RollBackGroupRequest) error {
+	o, number := s.origin, int(request.Group)
+	if tables := o.ledgers[number].TablesOf(request.Release); len(tables) > 0 {
+		if _, err := o.proposeAndWait(ctx, number, ledger.ComparisonEntry(o.time.now(), tables)); err != nil {
+			return err
+		}
+	}
+	_, err := o.proposeAndWait(ctx, number, ledger.StopEntry(request.Release, request.Id, request.To.AsTime(), false))
+	return err
 }
 
 func (s *rollbackService) examineHistory(ctx context.Context, view ledger.View, request *freshetv1.RollBackGroupRequest, response *freshetv1.RollBackGroupResponse) error {
