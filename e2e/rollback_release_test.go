@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -181,9 +180,7 @@ func TestAClusterThatWasLoadedFromAnExportBesideAnImportCanBeRolledBack(t *testi
 	c.mustCommand("export", export)
 	c.restartOn(nil, c.Processes()...)
 	c.mustCommand("init")
-	if output := c.mustCommand("import", export); !strings.Contains(output, "hosts refuse these tables") {
-		t.Errorf("the import says: %s", output)
-	}
+	c.checkCommandRefused("hosts refuse table items", "import", export)
 	c.mustCommand("release", "complete", "base", "--force")
 	loaded := c.awaitRestorePoint()
 	c.mustCommand("import", c.checkpointOf(2, 100, 4))
@@ -382,7 +379,6 @@ func TestAnExportOfAMomentInATrainersFirstLoadDeletesNothingUnasked(t *testing.T
 	c.expectOriginRows("items", 300)
 }
 
-// Only a new version shows a later salvage that the row was written since the restore.
 func TestAPartialFirstReleaseIsNotWholeForBeingImportedBeforeTheOthersExist(t *testing.T) {
 	c, export := startForRankers(t), t.TempDir()
 	c.fillRelease("v2", 2)

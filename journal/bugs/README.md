@@ -690,3 +690,9 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 711: [A merge added rows that a mirror had found rightly absent](711-merge-adds-rows-to-a-mirrors-empty-table.md)
 - 712: [A merge in flight could land over a row that an import had just found right](712-merge-in-flight-passes-a-comparison.md)
 - 713: [A salvage undid, unasked, a rollback that had changed no row](713-salvage-undoes-a-rollback-of-no-rows.md)
+- 730: [A mirror with `initial=False` gave a receipt to a part of a model](730-mirror-without-rows-gives-a-receipt.md)
+- 731: [An attach to another table kept hosts refusing a table that had been imported whole](731-attach-elsewhere-keeps-a-table-refused.md)
+- 732: [An export gave a receipt to a table that had never been filled](732-empty-export-gives-a-receipt.md)
+- 733: [An import went on writing over a table that a later trainer had made whole](733-import-goes-on-beside-a-later-attach.md)
+- 734: [A restore from the middle of a first load succeeded, while hosts refused the table](734-restore-of-a-part-succeeds.md)
+- 735: [A salvage of a term's other future can prove a receipt](735-other-future-proves-a-receipt.md)

@@ -125,6 +125,9 @@ func (s *releaseService) takeTurn(ctx context.Context, steps []*loadStep) (revis
 		step.err = step.check(known)
 		return step.err != nil
 	})
+	if err := s.fenceOvertakenImports(ctx, known, steps); err != nil {
+		return 0, err
+	}
 	held, err := s.tablesHeldBefore(ctx, known, steps)
 	if err != nil {
 		return 0, err
@@ -150,13 +153,58 @@ func (s *releaseService) takeTurn(ctx context.Context, steps []*loadStep) (revis
 	return recorded.Revision, nil
 }
 
-// check refuses a beginning in a table that cannot be filled, and the end of an import whose rows an override may have lost.
+// check refuses a beginning that cannot make a table whole, and the end of an import whose rows an override may have lost.
 func (step *loadStep) check(known *catalog.Catalog) error {
-	if err := known.CheckFillable(step.tables); err != nil && !step.finished {
+	if step.finished {
+		if step.load.Kind == catalog.Import && known.IsOverridden(step.load) {
+			return refusal("the origin was overridden during the load, and may have lost some of its rows: run it again")
+		}
+		return nil
+	}
+	if err := known.CheckFillable(step.tables); err != nil {
 		return refusal("nothing was changed: %v", err)
 	}
-	if step.finished && step.load.Kind == catalog.Import && known.IsOverridden(step.load) {
-		return refusal("the origin was overridden during the load, and may have lost some of its rows: run it again")
+	for _, name := range step.tables {
+		if table := known.Tables[name]; step.leavesRowsOut(known, name) && known.TableState(table) == catalog.FirstLoad {
+			reason := "it has no receipt"
+			if loads := known.LoadsOf(table); len(loads) > 0 {
+				reason = loads[0].Reason(catalog.ReleaseOf(name))
+			}
+			return refusal("a trainer with initial=False would not publish the rows that table %s lacks. Attach with initial=True. Hosts refuse the table, since %s", name, reason)
+		}
+	}
+	return nil
+}
+
+// leavesRowsOut reports whether the step is a trainer's that does not publish the rows which a table lacks, and so makes up for no other load.
+// A trainer names its towers too as being without rows, so that hosts answer from them at once, but it always publishes those.
+func (step *loadStep) leavesRowsOut(known *catalog.Catalog, name string) bool {
+	return step.load.Kind == catalog.Trainer && step.withoutRows[name] && !known.Tables[name].Dense()
+}
+
+// fenceOvertakenImports stops the imports that a beginning trainer will make up for, those of the same turn too.
+// Nothing tells a killed import from a slow one, and a slow one would go on to write over a table that passes for whole.
+func (s *releaseService) fenceOvertakenImports(ctx context.Context, known *catalog.Catalog, steps []*loadStep) error {
+	taken, imports := map[row.Table]bool{}, slices.Clone(known.Receipts.Loads)
+	for _, step := range steps {
+		if step.finished {
+			continue
+		}
+		begun := step.load
+		for _, name := range step.tables {
+			begun.Tables = append(begun.Tables, known.Tables[name])
+			if step.load.Kind == catalog.Trainer && !step.leavesRowsOut(known, name) {
+				taken[known.Tables[name]] = true
+			}
+		}
+		imports = append(imports, begun)
+	}
+	for _, load := range imports {
+		if load.Epoch != 0 && slices.ContainsFunc(load.Tables, func(table row.Table) bool { return taken[table] }) {
+			if err := s.origin.leaders.FenceEpoch(ctx, load.Writer, load.Epoch, s.origin.shape.Groups); err != nil {
+				return asStatus(err)
+			}
+		}
 	}
 	return nil
 }
@@ -212,6 +260,7 @@ func (step *loadStep) endings(known *catalog.Catalog, groupZero *ledger.Ledger) 
 	for _, name := range step.tables {
 		given, table := step.details[name], known.Tables[name]
 		ending := catalog.Ending{Outcome: catalog.Outcome(given.GetOutcome()), Options: given.GetOptions()}
+		ending.FillsNothing = step.load.Kind == catalog.Import && step.withoutRows[name]
 		if step.load.Kind == catalog.Import && !known.IsRunning(step.load, table) && known.TableState(table) != catalog.Whole {
 			continue // it has been struck out, and is no witness to whatever has opened the table since
 		}
@@ -221,7 +270,7 @@ func (step *loadStep) endings(known *catalog.Catalog, groupZero *ledger.Ledger) 
 				continue
 			}
 			ending.Outcome = catalog.Added
-			if given.GetParts() > 0 {
+			if given.GetParts() > 0 && !step.leavesRowsOut(known, name) {
 				ending.Outcome = catalog.Replaced
 			}
 		}
