@@ -207,6 +207,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against cold starts and rescues](tries-against-cold-starts-and-rescues.md)
 - [Tries against rankers, raw ids and releases](tries-against-rankers-and-releases.md)
 - [Tries against late writes, switches and restores](tries-against-late-writes-and-switches.md)
+- [Tries against salvages and resumes](tries-against-salvages-and-resumes.md)
 - [Second tries against rankers and releases](second-tries-against-rankers-and-releases.md)
 - [A new user's first hour with rollbacks, models, checkpoints and the chart](a-new-users-first-hour.md)
 - [Features meet in the audit, one step at a time](features-meet-in-the-audit.md)
