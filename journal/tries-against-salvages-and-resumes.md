@@ -14,7 +14,7 @@ After those fixes `cold-starts` and `restore-relays` held on that seed, with the
 
 | try | result |
 |---|---|
-| 36 random rescues, three on each cluster. Backups by `cp -al`, of stopped and of paused nodes. Publishes, deletes, imports, rollbacks, true resumes, and killed or emptied hosts and relays before the loss, beside a second table under load. Then an override, a false resume, a region that returns after `reopen`, or only a host's folder. | Every row was what a model of `merge`, `rebase`, `take` and `--unproven` gave. No host went backward in 8,200 scans, and no backup changed. |
+| 36 random rescues, three on each cluster. Backups by `cp -al`, of stopped and of paused nodes. Publishes, deletes, imports, rollbacks, true resumes, and killed or emptied hosts and relays before the loss, beside a second table under load. Then an override, a false resume, a region that returns after `reopen`, or only a host's folder. | Every row was what a model of `merge`, `rebase`, `take` and `--unproven` gave. No host went backward in 8,318 scans, and no backup changed. |
 | An upgrade from `cce6a6c3` by the manual, and then a rescue from the backup of its step 2, with an old export, killed relays, and a resume while the origin was closed. | None of 998 lookups failed in the upgrade. The rescue was exact. Links to every running node's folder stayed as they were. |
 | A release that was imported, completed and promoted between two resumes, all lost. | `reopen` refused until the salvage was imported, also after a false resume with an import of its own. With the region away at the override it took a second override. No host served a part. |
 | A salvage with `--doubtful keep`, or with no choice. | It proved no receipt. |
