@@ -15,6 +15,7 @@ Another client read the origin throughout. The record was checked against these 
 | No killed trainer's row lands over a write that began after the kill | held |
 | `freshet verify` passes, and the host ends with the origin's rows | held |
 | A writer's versions of a row rise | broken: [700](bugs/700-yielded-row-before-its-writers-earlier-batch.md) |
+| "Not found" at a version is true as of that version | not checked at first, and broken: [703](bugs/703-yielded-row-was-not-found.md) |
 | Nobody starves | broken: [701](bugs/701-deletes-starve-a-far-writer.md) |
 
 The Go client of `cce6a6c3` fails a batch whose delete was yielded, as the changelog warns. The Python client of that version had no error.

@@ -114,3 +114,24 @@ func TestAReleaseSettlesAnewAfterEachLaterFilling(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostThatHasMissedARollbackOrAnImportServesNoPartAfterTheSwitch(t *testing.T) {
+	for _, kind := range []LoadKind{Rollback, Import} {
+		load := Load{Kind: kind}
+		c, err := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions())).Edit(0, func(e Edit) error {
+			err := e.BeginLoad(load, []string{"items@v2"}, func(string) bool { return false })
+			e.FinishLoad(load, map[string]Ending{"items@v2": {Outcome: Unvouched}}, pointAt(1<<50, 1<<50))
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if new(Settling).HasSettled(time.Hour, c, "v2") {
+			t.Errorf("after a load of kind %v, a switch need not wait for the hosts to hear of it", kind)
+		}
+		switched := edited(t, c, func(e Edit) error { return e.Promote("v2", "asia", true, false) })
+		if got := switched.DemandOn("asia", "v2", 0); !reflect.DeepEqual(got.Versions, []row.Version{1 << 50, 1 << 50}) {
+			t.Errorf("after a load of kind %v, a host must have %+v", kind, got)
+		}
+	}
+}

@@ -112,10 +112,10 @@ func (s *Service) judge(now time.Duration, in *tenure, p *proposal) error {
 		verdict.Answered(0)
 		return err
 	}
-	done, rows := p.done, s.ledgers[p.group]
+	done, number := p.done, p.group
 	p.done = func(outcome ledger.Outcome) {
 		if verdict.NoteAbsent != nil && outcome.Version != 0 {
-			verdict.NoteAbsent(absentRows(rows.View(), parsed))
+			verdict.NoteAbsent(absentRows(s.ledgers[number].View(), parsed))
 		}
 		verdict.Answered(row.Version(outcome.Version))
 		if verdict.Overtaken {

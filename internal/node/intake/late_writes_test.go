@@ -1,15 +1,18 @@
 package intake
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
 )
 
 func TestARequestThatAnEarlierTermMayHaveOvertakenIsRefused(t *testing.T) {
@@ -33,5 +36,29 @@ func TestARequestThatAnEarlierTermMayHaveOvertakenIsRefused(t *testing.T) {
 	}
 	if err := s.judge(now, s.gates[0].tenure.Load(), &p); !errors.Is(err, errExpired) {
 		t.Errorf("a request from before the leader's term got %v", err)
+	}
+}
+
+func TestAReadGoesOnOnlyOnceAStalledRequestHasBeenApplied(t *testing.T) {
+	shape := partition.Shape{Partitions: 1, Groups: 1}
+	s := New(nil, nil, nil, shape, nil)
+	rows := batch.Batch{Table: row.NewTable("items", row.FP32, 1), Deletes: []uint64{1}}
+	sent := clock.Now()
+	s.FollowTerms(sent, map[uint32]uint64{0: 1})
+	opening, err := entry.EncodeOpen(time.Now(), entry.Stamp{Writer: "import", Epoch: 1})
+	data, other := entry.EncodePublish(time.Now(), entry.Stamp{Writer: "slow", Epoch: 1, Sequence: 1}, rows, shape, 0)
+	stalled := proposal{entry: group.WithChecksum(data), expires: readingAt(sent + time.Minute), lifetimeMs: 60_000, done: func(ledger.Outcome) {}}
+	in, now := s.gates[0].tenure.Load(), sent+time.Second
+	if err := errors.Join(err, other, s.judge(now, in, &proposal{entry: group.WithChecksum(opening)}), s.judge(now, in, &stalled)); err != nil {
+		t.Fatal(err)
+	}
+	briefly, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if s.AwaitStragglers(briefly, 0, rows.Table) == nil {
+		t.Error("the read goes ahead of the request")
+	}
+	stalled.done(ledger.Outcome{Version: 1})
+	if err := s.AwaitStragglers(t.Context(), 0, rows.Table); err != nil {
+		t.Error(err)
 	}
 }
