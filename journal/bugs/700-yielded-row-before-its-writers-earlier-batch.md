@@ -9,3 +9,6 @@
 - **Cost.** A writer 50 ms away with 16 batches in flight, on 40 shared rows, landed 590 batches in 8 s, against 639. That is one run of each, on busy cores.
 
 Answering with a version just below the other writer's was rejected on paper: no free version may lie between that and the writer's own earlier one.
+
+**A mistake in the fix.** It also refused the repeat of a copy that had landed. A plain `Publish` repeats its parts for all groups until all pass at once, so a far one landed 6 batches in 12 s, against 53.
+The leader now remembers that a refused request has landed, and lets its repeats pass. That gave 39. `TestARepeatOfASecondCopyThatHasLandedIsNotRefused` failed first.

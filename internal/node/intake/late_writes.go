@@ -114,10 +114,14 @@ func (s *Service) judge(now time.Duration, in *tenure, p *proposal) error {
 	}
 	done, number := p.done, p.group
 	p.done = func(outcome ledger.Outcome) {
-		if verdict.NoteAbsent != nil && outcome.Version != 0 {
+		version := row.Version(outcome.Version)
+		if outcome.Err != nil {
+			version = 0
+		}
+		if verdict.NoteAbsent != nil && version != 0 {
 			verdict.NoteAbsent(absentRows(s.ledgers[number].View(), parsed))
 		}
-		verdict.Answered(row.Version(outcome.Version))
+		verdict.Answered(version)
 		if verdict.Overtaken {
 			outcome = ledger.Outcome{Err: cmp.Or(outcome.Err, errOvertaken)}
 		}

@@ -82,12 +82,26 @@ type refusal struct {
 	yieldsUntil time.Duration
 	// version is the one that the log has issued for it, or zero until then.
 	version atomic.Uint64
+	// landed says that a later copy has been published, so that any further one is a repeat and changes nothing.
+	landed atomic.Bool
 	// absent has the rows to be written that did not exist at version. It may be read once version is set.
 	absent []row.Key
 	// forRows says that the second copy may yield rows.
 	forRows bool
 	// excuse, unless nil, lets one copy land behind an opening and a read. It is the Done of an Awaited.
 	excuse chan struct{}
+}
+
+// noteOutcomeBefore returns the Answered of a copy that has been admitted. next may be nil.
+func (r *refusal) noteOutcomeBefore(next func(row.Version)) func(row.Version) {
+	return func(version row.Version) {
+		if version != 0 {
+			r.landed.Store(true)
+		}
+		if next != nil {
+			next(version)
+		}
+	}
 }
 
 // Awaited is a request that a read must not get ahead of.
@@ -133,10 +147,17 @@ func (j *Judge) Admit(now time.Duration, p entry.Publish, sent time.Duration) (v
 	if p.Len() == 0 {
 		return verdict
 	}
+	earlier := j.refusals[r.name()]
+	if earlier != nil && earlier.landed.Load() {
+		return verdict
+	}
 	if sent != Undated {
-		if verdict = j.judge(now, r); verdict.Overtaken {
+		if verdict = j.judge(now, r, earlier); verdict.Overtaken {
 			return verdict
 		}
+	}
+	if earlier != nil {
+		verdict.Answered = earlier.noteOutcomeBefore(verdict.Answered)
 	}
 	j.pipelines[r.writer].note(now, r.Sequence, nil)
 	j.reservations.release(r)
@@ -149,8 +170,7 @@ func (j *Judge) Admit(now time.Duration, p entry.Publish, sent time.Duration) (v
 // asRead rounds a time down as in the readings from which clients count.
 func asRead(now time.Duration) time.Duration { return now.Truncate(time.Millisecond) }
 
-func (j *Judge) judge(now time.Duration, r request) (verdict Verdict) {
-	earlier := j.refusals[r.name()]
+func (j *Judge) judge(now time.Duration, r request, earlier *refusal) (verdict Verdict) {
 	isSecondCopy := earlier != nil && r.sent >= earlier.at && now < earlier.until && earlier.version.Load() != 0
 	byRead := j.openingsBeforeRead[r.Table].overtook(r) && (!isSecondCopy || earlier.excuse == nil)
 	byDeletes := j.deletes.overtook(r, int(r.Writes)) // two deletes of a row have one effect in either order

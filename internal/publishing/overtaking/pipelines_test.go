@@ -30,11 +30,17 @@ func (p *pipeliner) send() (arrivals []func() Verdict) {
 		arrivals = append(arrivals, func() Verdict {
 			p.track.now += time.Microsecond
 			verdict := p.track.Admit(p.track.now, request, sent)
-			if p.track.version++; verdict.Answered != nil {
-				verdict.Answered(p.track.version)
-			}
-			if !verdict.Overtaken && p.published == i {
+			p.track.version++
+			version := p.track.version
+			switch {
+			case verdict.Overtaken:
+			case p.published == i:
 				p.published++
+			default:
+				version = 0
+			}
+			if verdict.Answered != nil {
+				verdict.Answered(version)
 			}
 			return verdict
 		})
@@ -179,5 +185,19 @@ func TestASlowTrainerNeverYieldsToTheCreationOfARowAndIsNotStarvedByIt(t *testin
 		}
 		verdict.NoteAbsent(absent)
 		verdict.Answered(row.Version(id + 1))
+	}
+}
+
+// A plain Publish repeats its parts for all groups until all pass at once. Groups that took turns at refusing would starve it.
+func TestARepeatOfASecondCopyThatHasLandedIsNotRefused(t *testing.T) {
+	r := newRacetrack()
+	slow := &pipeliner{track: r, name: "slow", batches: []batch.Batch{writes(items, 1)}}
+	for copies, theirs := range []batch.Batch{writes(items, 1), writes(items, 1), writes(items, 1), deletes(1)} {
+		slow.published = 0
+		arrivals := slow.send()
+		r.send("fast", theirs)()
+		if refused := arrivals[0]().Overtaken; refused != (copies == 0) {
+			t.Errorf("copy %d is refused: %v", copies+1, refused)
+		}
 	}
 }
