@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -181,9 +180,7 @@ func TestAClusterThatWasLoadedFromAnExportBesideAnImportCanBeRolledBack(t *testi
 	c.mustCommand("export", export)
 	c.restartOn(nil, c.Processes()...)
 	c.mustCommand("init")
-	if output := c.mustCommand("import", export); !strings.Contains(output, "hosts refuse these tables") {
-		t.Errorf("the import says: %s", output)
-	}
+	c.checkCommandRefused("hosts refuse table items", "import", export)
 	c.mustCommand("release", "complete", "base", "--force")
 	loaded := c.awaitRestorePoint()
 	c.mustCommand("import", c.checkpointOf(2, 100, 4))
@@ -206,6 +203,7 @@ func TestARescueEndsTheImportThatTheBackupCaughtRunning(t *testing.T) {
 	backups := c.backUpOrigin()
 	c.awaitCommand("import", checkpoint)
 	c.awaitRegionRows(70_000 + 3)
+	c.awaitItemServed(1) // until then the region cannot show that it has them all, and nor can its salvage
 	c.restoreAndOverride(backups)
 	c.checkCommandRefused("has no rows of table items, or not all", "reopen")
 	c.mustCommand("import", c.salvageQuarantined(c.Relays["europe"]...))
@@ -382,7 +380,6 @@ func TestAnExportOfAMomentInATrainersFirstLoadDeletesNothingUnasked(t *testing.T
 	c.expectOriginRows("items", 300)
 }
 
-// Only a new version shows a later salvage that the row was written since the restore.
 func TestAPartialFirstReleaseIsNotWholeForBeingImportedBeforeTheOthersExist(t *testing.T) {
 	c, export := startForRankers(t), t.TempDir()
 	c.fillRelease("v2", 2)
@@ -391,7 +388,7 @@ func TestAPartialFirstReleaseIsNotWholeForBeingImportedBeforeTheOthersExist(t *t
 	c.mustCommand("export", export)
 	c.restartOn(nil, c.Processes()...)
 	c.mustCommand("init")
-	c.awaitCommand("import", export, "--table", "items")
+	c.checkCommandRefused("hosts refuse table items", "import", export, "--table", "items")
 	c.awaitCommand("release", "create", "v2", "--table", "items=fp16:8")
 	c.awaitTableKnown("items@v2", c.Origins)
 	c.mustCommand("import", export, "--table", "items@v2,tower@v2")

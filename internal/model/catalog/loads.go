@@ -36,6 +36,8 @@ type Load struct {
 	// IDs is a hash. An import with no Writer is from before there were receipts, and any import or rollback ends it.
 	Writer string `json:",omitzero"`
 	IDs    uint64 `json:",omitzero"`
+	// Epoch is that of an import's Writer, or zero.
+	Epoch uint64 `json:",omitzero"`
 	// Began is the revision at which it last opened a table.
 	Began uint64 `json:",omitzero"`
 	// Overrides changes with each override of any group, and is as it was when the load began. An override may lose acknowledged rows.
@@ -80,7 +82,7 @@ func (l Load) Reason(release string) string {
 	case HalfLoaded:
 		return fmt.Sprintf("the export or salvage %q was made during a load: import one that is whole, or run %s if it has all the rows", l.Name, force)
 	case Lost:
-		return "the origin was restored after it was filled: import all of it again or start its trainer, or run " + force + " if it has all the rows by now"
+		return "the origin was restored after it was filled: import all of it again with --others delete, or start its trainer, or run " + force + " if it has all the rows by now"
 	}
 	return fmt.Sprintf("the import of %q has not finished: wait for it or run it again, or run %s if its rows are not needed", l.Name, force)
 }
@@ -129,8 +131,12 @@ func (c *Catalog) isLiveEverywhere(name string) bool {
 }
 
 // open puts a load on record, beside any tables that an earlier run of it has left open.
+// Trainers that began at different revisions stay apart, since each table's beginning decides which loads can make up for it.
 func (r *Receipts) open(load Load) {
-	if i := slices.IndexFunc(r.Loads, load.isRunOf); i >= 0 {
+	joins := func(earlier Load) bool {
+		return load.isRunOf(earlier) && (load.Kind != Trainer || earlier.Began == load.Began)
+	}
+	if i := slices.IndexFunc(r.Loads, joins); i >= 0 {
 		load.Tables = slices.Concat(load.Tables, r.Loads[i].Tables)
 		r.Loads = slices.Delete(r.Loads, i, i+1)
 	}
@@ -243,6 +249,8 @@ const (
 type Ending struct {
 	Outcome Outcome
 	Options []byte
+	// FillsNothing is for an import that has no rows of the table. It gives no first receipt, since the table's first load is yet to come.
+	FillsNothing bool
 }
 
 // FinishLoad records that a load has published all its rows of some tables, given by their full names.
@@ -312,7 +320,7 @@ func (e Edit) hasRecorded(point Point) bool {
 
 // after returns a receipt with what a load says of the table's contents.
 func (r Receipt) after(load Load, ending Ending) Receipt {
-	r.Issued = r.Issued || ending.Outcome <= Replaced
+	r.Issued = r.Issued || ending.Outcome <= Replaced && !ending.FillsNothing
 	if load.Kind == Rollback {
 		return r
 	}
