@@ -110,3 +110,17 @@ def test_a_collection_in_another_order_is_refused_for_a_model_with_no_tower(publ
     eventually(lambda: torch.equal(served(features).values(), trained(features).values()))
     with pytest.raises(ValueError, match="place_in_collection"):
         freshet.torchrec.stand_in(reader, bags("videos", "users"))(features)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no row describes such a buffer")
+def test_a_ranker_refuses_a_buffer_that_is_not_persistent_and_had_changed_before_attach(publisher, reader, eventually):
+    def scaled(scale):
+        tower = nn.Linear(4, 1)
+        tower.register_buffer("scale", torch.tensor(scale), persistent=False)
+        return tower
+
+    freshet.torch.attach(publisher, [], {"tower": scaled(3.0)}).close()
+    eventually(lambda: freshet.torch.load_dense(reader, "tower", scaled(3.0)))
+    served = scaled(1.0)
+    with pytest.raises(ValueError, match="scale"):
+        freshet.torch.Ranker(reader, served, {"tower": served})
