@@ -51,9 +51,9 @@ type Setting struct {
 	History *Span `json:"history,omitempty"`
 	// Folders says whether the servers' data is on a Disk or in Memory.
 	Folders string `json:"folders"`
-	// WarmMemory is how much free memory, in models, is written to and freed before the clock starts. On a new virtual machine, that
-	// keeps the crowd from collapsing on its host's page faults. It is zero by default because it takes up to a second for each GB, and
-	// gains nothing at a low rate. Set it to what a run at a high rate will grow by. See journal/benchmarks-in-the-targets-shape.md.
+	// WarmMemory is how much free memory, in models, is written to and freed before the clock starts. On a new virtual machine, that spares
+	// the servers 14 µs for each page that they first use, though the gain for a whole run is not shown. It is zero by default because it
+	// takes time, and gains nothing at a low rate. Set it to what a run at a high rate will grow by. See journal/benchmarks-in-the-targets-shape.md.
 	WarmMemory float64 `json:"warm_memory,omitempty" yaml:"warm_memory"`
 	// NoBound lets a peer that cannot hold the bound be measured, where its hosts would refuse. It gains no speed. It is off by default
 	// because the bound is a promise. Turn it on for raw rows or top-k at the reference budget. See journal/a-fair-top-k.md.

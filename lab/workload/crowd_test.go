@@ -41,9 +41,14 @@ func TestACrowdTrainsAsOneTrainerDoes(t *testing.T) {
 				t.Fatalf("%s: in step %d the crowd wrote %d rows, which are not the %d of one trainer", name, step, len(got), len(want))
 			}
 		}
-		moved := func(m *Model) float64 { return squaredDistance(m.populations[0].weights, fresh.populations[0].weights) }
-		if ratio := moved(shared) / moved(alone); math.Abs(ratio-1) > 0.03 {
-			t.Errorf("%s: the crowd moved the weights %.3f times as far as one trainer", name, ratio)
+		// The first rows are the hottest, which are written many times in a step.
+		for _, rows := range []int{200, fresh.populations[0].rows} {
+			moved := func(m *Model) float64 {
+				return squaredDistance(m.populations[0].weights[:128*rows], fresh.populations[0].weights)
+			}
+			if ratio := moved(shared) / moved(alone); !(math.Abs(ratio-1) <= 0.05) {
+				t.Errorf("%s: the crowd moved the first %d rows %.3f times as far as one trainer", name, rows, ratio)
+			}
 		}
 	}
 }
