@@ -50,8 +50,8 @@ type source interface {
 
 var (
 	e2e = []string{"./e2e"}
-	// labClusters are the lab's packages that run whole clusters.
-	labClusters = []string{"./lab/serving", "./lab/slice", "./lab/stage"}
+	// labClusters are the packages of the lab and the benchmarks that run whole clusters.
+	labClusters = []string{"./bench/shard", "./lab/serving", "./lab/slice", "./lab/stage"}
 	// Each simulation is one goroutine, so the race detector would only slow it.
 	simulations = []string{"./internal/simulation", "./internal/publishing/precision"}
 	// clockless are the costly packages whose tests read no clock. One that does must not be in the spare lane.

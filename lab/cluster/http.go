@@ -69,11 +69,16 @@ func (c *Cluster) Importer(ctx context.Context, region string) *Node {
 
 // Gauge reads one of a node's metrics that has no labels, as Prometheus would.
 func (c *Cluster) Gauge(ctx context.Context, n *Node, from *network.Machine, name string) (float64, error) {
-	config, err := c.Certs.scraping()
+	return c.Certs.Gauge(ctx, n.Machine, from, name)
+}
+
+// Gauge is [Cluster.Gauge] for a node that is known only by its machine.
+func (c Certs) Gauge(ctx context.Context, machine, from *network.Machine, name string) (float64, error) {
+	config, err := c.scraping()
 	if err != nil {
 		return 0, err
 	}
-	response, err := get(ctx, n.Machine, from, config, "/metrics")
+	response, err := get(ctx, machine, from, config, "/metrics")
 	if err != nil {
 		return 0, err
 	}
@@ -83,5 +88,5 @@ func (c *Cluster) Gauge(ctx context.Context, n *Node, from *network.Machine, nam
 			return strconv.ParseFloat(value, 64)
 		}
 	}
-	return 0, fmt.Errorf("%s has no metric %s", n.Name, name)
+	return 0, fmt.Errorf("the node at %s has no metric %s", machine.Address, name)
 }

@@ -13,8 +13,11 @@ import (
 const sweep = `read -r _; rm -rf "$0" 2>/dev/null || { sleep 2; rm -rf "$0"; }`
 
 // Scratch makes a temporary folder that goes away even if this process is killed.
-func Scratch() (path string, remove func() error, err error) {
-	path, err = os.MkdirTemp("", "freshet-lab-")
+func Scratch() (path string, remove func() error, err error) { return ScratchIn("") }
+
+// ScratchIn is Scratch inside a given folder.
+func ScratchIn(parent string) (path string, remove func() error, err error) {
+	path, err = os.MkdirTemp(parent, "freshet-lab-")
 	if err != nil {
 		return "", nil, err
 	}

@@ -1,0 +1,14 @@
+package main
+
+import (
+	"github.com/larkfeed/freshet/internal/model/grid"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// referenceGrid is what `auto` settles on for the reference workload at its budget: 2^-11 for most rows, and 2^-10 for the rest.
+var referenceGrid = grid.Grid{Step: 1.0 / 1024, FinerShare: 0.9375}
+
+// round does what a trainer's client does.
+func round(id uint64, weights []float32) []byte {
+	return referenceGrid.Pack(nil, row.FP16, id, weights)
+}
