@@ -22,6 +22,9 @@ const (
 //
 // A walk begins with a write of the reference workload, and goes on by steps of the same size, as that row would. So small and large
 // steps are mixed as they are on a link. A row follows one walk, out and back, with its weights turned round by an amount of its own.
+//
+// One of a walk's nine values is on a finer grid. So a ninth of the writes have a base that is not on their own grid, and take the decoder's
+// long way, as a row of the reference workload does when it is first written after its load or a move of `auto`. See journal/the-shard-benchmark.md.
 type values [walks][walkSteps + 1][rowBytes]byte
 
 func drawValues(seed uint64) (*values, error) {
@@ -53,7 +56,7 @@ func drawValues(seed uint64) (*values, error) {
 // drawWalk moves the weights along. It fails if a step rounds to no change, since the origin commits no such write.
 func (v *values) drawWalk(walk int, weights []float32, deviation float64, random *rand.Rand) bool {
 	for step := range v[walk] {
-		copy(v[walk][step][:], round(uint64(walk), weights))
+		copy(v[walk][step][:], round(uint64(walk), weights, step == walk%len(v[walk])))
 		if step > 0 && bytes.Equal(v[walk][step][:], v[walk][step-1][:]) {
 			return false
 		}
