@@ -9,27 +9,23 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	goredis "github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
-	"github.com/larkfeed/freshet/lab/network"
-	"github.com/larkfeed/freshet/lab/redis"
 )
 
 var (
 	peerPrograms  = flag.String("peers", "redis-server", "for BenchmarkRanking: redis-server and valkey-server programs, with commas between")
 	python        = flag.String("python", "", "for BenchmarkRanking: a Python that has freshet, redis and hiredis")
 	writes        = flag.Int("writes", 20_000, "for BenchmarkRanking: the rows that every server is given in a second")
-	rankingShards = flag.Int("ranking-shards", 4, "for BenchmarkRanking: how many hosts share the rows")
+	rankingShards = flag.Int("ranking-shards", 4, "for BenchmarkRanking: how many hosts share the rows, and how many processes of each peer")
 	turns         = flag.Int("turns", 10, "for BenchmarkRanking: how many turns of 0.3 s each server gets at each request")
 )
 
@@ -44,7 +40,7 @@ const (
 // rankingShapes are the requests that are timed: so many tables, with so many ids in each.
 var rankingShapes = [][2]int{{1, 10}, {26, 512}, {100, 1000}}
 
-// ranking is some shards under TLS, and peers that have the same rows without it.
+// ranking is some shards under TLS, and peers that have the same rows, as many shards and the same TLS.
 type ranking struct {
 	*local.Cluster
 	publisher *client.Publisher
@@ -54,13 +50,8 @@ type ranking struct {
 	echoes    echoes
 }
 
-type rankingPeer struct {
-	name string
-	*goredis.Client
-}
-
 // BenchmarkRanking times whole ranking requests from Go and Python, one at a time, while rows are applied.
-// A peer gets one pipeline of MGETs. The servers take turns, and every row of every answer is checked.
+// The servers take turns, and every row of every answer is checked.
 func BenchmarkRanking(b *testing.B) {
 	r := startRanking(b)
 	ctx, stop := context.WithCancel(b.Context())
@@ -92,7 +83,7 @@ func startRanking(b *testing.B) *ranking {
 	r := &ranking{Cluster: cluster}
 	r.echoes = startEchoes(b, cluster, *rankingShards)
 	for program := range strings.SplitSeq(*peerPrograms, ",") {
-		r.peers = append(r.peers, startPeer(b, program))
+		r.peers = append(r.peers, startPeer(b, cluster, program, *rankingShards))
 	}
 	r.publisher, err = client.NewPublisher(b.Context(), local.Addresses(r.Origins), "bench", r.As(trust.Trainer))
 	must(b, err)
@@ -110,23 +101,6 @@ func startRanking(b *testing.B) *ranking {
 	return r
 }
 
-func startPeer(b *testing.B, program string) rankingPeer {
-	machine, err := network.Loopback().AddMachine("europe")
-	must(b, err)
-	name := filepath.Base(program)
-	server, err := redis.Start(b.Context(), redis.Options{
-		Name: name, Program: program, Scratch: b.TempDir(), Logs: b.TempDir(), Machine: machine, Client: machine,
-		Died: func(err error) { b.Errorf("%s ended by itself: %v", name, err) },
-	})
-	must(b, err)
-	b.Cleanup(func() { server.Close() })
-	peer := goredis.NewClient(&goredis.Options{
-		Addr: machine.Address, Protocol: 2, ReadTimeout: time.Minute, ReadBufferSize: 1 << 20, WriteBufferSize: 64 << 10,
-	})
-	b.Cleanup(func() { peer.Close() })
-	return rankingPeer{name, peer}
-}
-
 func (r *ranking) hasTable(ctx context.Context, t int) error {
 	ids := make([]uint64, rankingRows)
 	for id := range ids {
@@ -142,10 +116,6 @@ func (r *ranking) hasTable(ctx context.Context, t int) error {
 // rowName is a row's key in a peer. A row's value is one word over and over: its name, with the round of writing above it.
 func rowName(t int, id uint64) uint32 { return uint32(t)<<16 | uint32(id) }
 
-func peerKey(t int, id uint64) string {
-	return string(binary.LittleEndian.AppendUint32(make([]byte, 0, 4), rowName(t, id)))
-}
-
 func isValueOf(t int, id uint64, value []byte) bool {
 	return len(value) == rankingRowBytes && binary.LittleEndian.Uint32(value) == rowName(t, id) && bytes.Equal(value[8:], value[:len(value)-8])
 }
@@ -155,16 +125,14 @@ func (r *ranking) write(ctx context.Context, number int) error {
 	t, first := number%rankingTables, number/rankingTables*rankingBatch
 	round := uint64(first / rankingRows)
 	batch := client.Batch{Table: fmt.Sprint("t", t)}
-	var pairs []any
 	for i := range rankingBatch {
 		id := uint64(first+i) % rankingRows
 		value := bytes.Repeat(binary.LittleEndian.AppendUint64(nil, round<<32|uint64(rowName(t, id))), rankingRowBytes/8)
 		batch.IDs = append(batch.IDs, id)
 		batch.Values = append(batch.Values, value...)
-		pairs = append(pairs, peerKey(t, id), value)
 	}
 	for _, peer := range r.peers {
-		if err := peer.MSet(ctx, pairs...).Err(); err != nil {
+		if err := peer.write(ctx, t, batch); err != nil {
 			return err
 		}
 	}
@@ -198,20 +166,6 @@ func (r *ranking) lookUpRecycling(ctx context.Context, queries []client.Query) (
 	}
 	r.last, err = r.reader.LookupMany(ctx, queries)
 	return func(t, i int) []byte { return r.last[t].Value(i) }, err
-}
-
-func (p rankingPeer) lookUp(ctx context.Context, queries []client.Query) (func(t, i int) []byte, error) {
-	pipeline := p.Pipeline()
-	answers := make([]*goredis.SliceCmd, len(queries))
-	for t, query := range queries {
-		keys := make([]string, len(query.IDs))
-		for i, id := range query.IDs {
-			keys[i] = peerKey(t, id)
-		}
-		answers[t] = pipeline.MGet(ctx, keys...)
-	}
-	_, err := pipeline.Exec(ctx)
-	return func(t, i int) []byte { return []byte(answers[t].Val()[i].(string)) }, err
 }
 
 func drawQueries(tables, ids int) []client.Query {
@@ -271,7 +225,7 @@ func (r *ranking) timePython(b *testing.B, tables, ids int) {
 		"--relay", r.Relays["europe"][0].Address, "--tls", r.Credentials(trust.Reader, ""),
 		fmt.Sprint("--tables=", tables), fmt.Sprint("--ids=", ids), fmt.Sprint("--rows=", rankingRows), fmt.Sprint("--turns=", *turns))
 	for _, peer := range r.peers {
-		command.Args = append(command.Args, "--peer", peer.name, peer.Options().Addr)
+		command.Args = append(command.Args, "--peer", peer.name, strings.Join(peer.addresses(), ","))
 	}
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
 	must(b, command.Run())

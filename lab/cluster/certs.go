@@ -43,7 +43,7 @@ func (c Certs) environment(node scenario.Node) []string {
 	case c == "":
 		return []string{"FRESHET_TLS=", "FRESHET_INSECURE=1"}
 	case node.Role == scenario.Host:
-		return []string{"FRESHET_TLS=" + c.folder(string(node.Role), node.Site)}
+		return []string{"FRESHET_TLS=" + c.Host(node.Site)}
 	}
 	return []string{"FRESHET_TLS=" + c.folder(string(node.Role), node.Name)}
 }
@@ -63,12 +63,18 @@ func (c Certs) Roles() (roles Roles, failure error) {
 }
 
 // scraping returns the settings with which Prometheus would read metrics, or nil without TLS.
-func (c Certs) scraping() (*tls.Config, error) {
+func (c Certs) scraping() (*tls.Config, error) { return c.Client("monitor") }
+
+// Host returns the folder of a region's hosts, or "" without TLS.
+func (c Certs) Host(region string) string { return c.folder(string(scenario.Host), region) }
+
+// Client returns the settings with which a client of some role calls any node, or nil without TLS.
+func (c Certs) Client(role string) (*tls.Config, error) {
 	if c == "" {
 		return nil, nil
 	}
-	own, err := tls.LoadX509KeyPair(c.folder("monitor", "tls.crt"), c.folder("monitor", "tls.key"))
-	authority, failure := os.ReadFile(c.folder("monitor", "ca.crt"))
+	own, err := tls.LoadX509KeyPair(c.folder(role, "tls.crt"), c.folder(role, "tls.key"))
+	authority, failure := os.ReadFile(c.folder(role, "ca.crt"))
 	config := &tls.Config{Certificates: []tls.Certificate{own}, RootCAs: x509.NewCertPool(), ServerName: "node.freshet"}
 	config.RootCAs.AppendCertsFromPEM(authority)
 	return config, cmp.Or(err, failure)

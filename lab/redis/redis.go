@@ -7,12 +7,14 @@ package redis
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -41,6 +43,10 @@ type Options struct {
 	Machine, Client              *network.Machine
 	Primary                      *Server // nil for the primary itself
 	Died                         func(error)
+	// Certs, if set, is the folder of a Freshet host. The server then has that host's TLS, and its client calls with TLS.
+	// Such a server cannot replicate.
+	Certs string
+	TLS   *tls.Config
 }
 
 // Start starts a server. It returns once the server answers.
@@ -50,7 +56,7 @@ func Start(ctx context.Context, o Options) (*Server, error) {
 		return nil, err
 	}
 	host, port, _ := net.SplitHostPort(o.Machine.Address)
-	command := append([]string{o.Program, "--bind", host, "--port", port, "--dir", folder}, settings...)
+	command := slices.Concat([]string{o.Program, "--bind", host, "--dir", folder}, listening(port, o.Certs), settings)
 	if o.Primary != nil {
 		host, port, _ := net.SplitHostPort(o.Primary.Machine.Address)
 		command = append(command, "--replicaof", host, port)
@@ -61,7 +67,7 @@ func Start(ctx context.Context, o Options) (*Server, error) {
 	}
 	s := &Server{Process: server, name: o.Name, client: redis.NewClient(&redis.Options{
 		Addr:                  o.Machine.Address,
-		Dialer:                func(ctx context.Context, _, address string) (net.Conn, error) { return o.Client.Dial(ctx, address) },
+		Dialer:                o.dial,
 		ContextTimeoutEnabled: true,
 		ReadTimeout:           10 * time.Second,
 		MaxRetries:            -1, // a late retry could overwrite a newer value
@@ -75,6 +81,25 @@ func Start(ctx context.Context, o Options) (*Server, error) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	return s, nil
+}
+
+// listening gives a server with certificates what two Freshet programs agree on: TLS 1.3, AES-128-GCM, and a certificate at each end.
+func listening(port, certs string) []string {
+	if certs == "" {
+		return []string{"--port", port}
+	}
+	return []string{
+		"--port", "0", "--tls-port", port, "--tls-protocols", "TLSv1.3", "--tls-ciphersuites", "TLS_AES_128_GCM_SHA256", "--tls-auth-clients", "yes",
+		"--tls-cert-file", filepath.Join(certs, "tls.crt"), "--tls-key-file", filepath.Join(certs, "tls.key"), "--tls-ca-cert-file", filepath.Join(certs, "ca.crt"),
+	}
+}
+
+func (o Options) dial(ctx context.Context, _, address string) (net.Conn, error) {
+	conn, err := o.Client.Dial(ctx, address)
+	if err != nil || o.TLS == nil {
+		return conn, err
+	}
+	return tls.Client(conn, o.TLS), nil
 }
 
 // Close kills the server.

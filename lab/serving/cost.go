@@ -107,15 +107,20 @@ func (b *bench) lookUp(ctx context.Context, reader traffic.Reader, batch int) (t
 	return came, err
 }
 
-// startRedis starts Redis on the host's cores, with the same rows.
+// startRedis starts Redis on the host's cores, with the same rows and the same TLS.
 func (b *bench) startRedis(ctx context.Context, name string) (peer *redis.Server, err error) {
 	machine, err := b.network.AddMachine(b.node.Site)
+	if err != nil {
+		return nil, err
+	}
+	asReader, err := b.cluster.Certs.Client("reader")
 	if err != nil {
 		return nil, err
 	}
 	if err := b.cores.server.Run(func() (err error) {
 		peer, err = redis.Start(ctx, redis.Options{
 			Name: name, Program: b.RedisServer, Scratch: b.scratch, Logs: b.Out, Machine: machine, Client: machine,
+			Certs: b.cluster.Certs.Host(b.node.Site), TLS: asReader,
 			Died: func(err error) { b.abort(fmt.Errorf("redis ended by itself: %w", err)) },
 		})
 		return err

@@ -44,9 +44,9 @@ type Command struct {
 	// Turn it on for an old program, or to compare the layouts. See journal/a-relay-is-a-host.md.
 	DedicatedRelays bool `help:"Have relays that do not serve. A program or rival that knows no others gets them anyway."`
 	// NoTLS lets the lab run a program that has no TLS, and saves about a fifth of a small lookup's CPU. It is off by default because
-	// real clusters pay that. Turn it on for such a program, or to compare with Redis. See journal/tls-within-the-budget.md.
-	NoTLS       bool   `name:"no-tls" help:"Do without TLS, as Redis does here."`
-	RedisServer string `default:"redis-server" placeholder:"PATH" help:"The redis-server program."`
+	// real clusters pay that. Turn it on for such a program. See journal/tls-within-the-budget.md.
+	NoTLS       bool   `name:"no-tls" help:"Do without TLS, in Freshet and in Redis."`
+	RedisServer string `default:"redis-server" placeholder:"PATH" help:"The redis-server or valkey-server program."`
 	Cores       int    `default:"8" help:"How many cores to use. The origin and the relays get a quarter, and the client what the host leaves."`
 	HostCores   int    `default:"2" help:"How many of them the host has."`
 	FirstCore   int    `default:"0" help:"The first of them, or -1 to confine nothing."`

@@ -6,6 +6,7 @@ import contextlib
 import functools
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, TypeAlias
 
 import hiredis  # type: ignore[import-not-found, unused-ignore]  # noqa: F401  # Without it, redis is far slower.
@@ -16,6 +17,8 @@ from numpy.typing import NDArray
 from freshet import Reader
 
 TURN_SECONDS = 0.3
+ROW_BYTES = 256
+KEYS_IN_MGET = 512
 #: A row of ids for each table.
 Request: TypeAlias = NDArray[np.int64]
 #: A matrix of bytes for each table.
@@ -35,11 +38,39 @@ async def ask_async(reader: Reader, request: Request) -> Answer:
     return [rows.values for rows in tables.values()]
 
 
-def ask_peer(peer: Any, request: Request) -> Answer:
-    pipeline = peer.pipeline(transaction=False)
-    for keys in row_names(request).view("V4").tolist():
-        pipeline.mget(keys)
-    return [np.frombuffer(b"".join(rows), np.uint8).reshape(len(rows), -1) for rows in pipeline.execute()]
+def connect_peer(addresses: str, tls: Path) -> list[Any]:
+    """Returns a connection to each shard. As a Freshet reader does, it checks the authority and not the address."""
+    return [
+        redis.SSLConnection(
+            host=host,
+            port=int(port),
+            protocol=2,
+            socket_read_size=1 << 20,
+            ssl_certfile=str(tls / "tls.crt"),
+            ssl_keyfile=str(tls / "tls.key"),
+            ssl_ca_certs=str(tls / "ca.crt"),
+            ssl_check_hostname=False,
+        )
+        for host, port in (address.split(":") for address in addresses.split(","))
+    ]
+
+
+def ask_peer(shards: list[Any], request: Request) -> Answer:
+    """Asks every shard before it reads any answer, so that they work side by side."""
+    names = row_names(request).ravel()
+    asked = []
+    for number, shard in enumerate(shards):
+        (places,) = np.nonzero(names % len(shards) == number)
+        keys = names[places].view("V4").tolist()
+        commands = [("MGET", *keys[first : first + KEYS_IN_MGET]) for first in range(0, len(keys), KEYS_IN_MGET)]
+        if commands:
+            shard.send_packed_command(shard.pack_commands(commands), check_health=False)
+            asked.append((shard, places, len(commands)))
+    values = np.empty((len(names), ROW_BYTES), np.uint8)
+    for shard, places, count in asked:
+        rows = b"".join([b"".join(shard.read_response()) for _ in range(count)])
+        values[places] = np.frombuffer(rows, np.uint8).reshape(-1, ROW_BYTES)
+    return list(values.reshape(*request.shape, ROW_BYTES))
 
 
 def milliseconds(ask: Callable[[Request], Answer], request: Request) -> float:
@@ -55,8 +86,8 @@ def milliseconds(ask: Callable[[Request], Answer], request: Request) -> float:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--relay", required=True)
-    parser.add_argument("--tls")
-    parser.add_argument("--peer", nargs=2, action="append", default=[], metavar=("NAME", "ADDRESS"))
+    parser.add_argument("--tls", required=True)
+    parser.add_argument("--peer", nargs=2, action="append", default=[], metavar=("NAME", "ADDRESSES"))
     for number in ("--tables", "--ids", "--rows", "--turns"):
         parser.add_argument(number, type=int, required=True)
     options = parser.parse_args()
@@ -66,8 +97,8 @@ def main() -> None:
             "freshet": functools.partial(ask_freshet, reader),
             "asyncio": lambda request: loop.run_until_complete(ask_async(reader, request)),
         }
-        for name, address in options.peer:
-            servers[name] = functools.partial(ask_peer, redis.Redis.from_url(f"redis://{address}"))
+        for name, addresses in options.peer:
+            servers[name] = functools.partial(ask_peer, connect_peer(addresses, Path(options.tls)))
         took: dict[str, list[float]] = {name: [] for name in servers}
         for _ in range(options.turns):
             for name, ask in servers.items():
