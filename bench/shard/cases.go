@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/larkfeed/freshet/lab/process"
 )
 
 // A shape is one case of the benchmark.
@@ -35,13 +37,14 @@ var cases = map[string]shape{
 }
 
 func (r *run) playWide(ctx context.Context) error {
-	began, rows := time.Now(), r.ledger.rowsWritten()
+	began, rows, ownCPU := time.Now(), r.ledger.rowsWritten(), process.OwnCPU()
 	hostCPU, relayCPU := meanCPU(r.shard.hosts), meanCPU(r.shard.relays)
 	err := sleep(ctx, r.length)
 	written := float64(max(r.ledger.rowsWritten()-rows, 1))
 	r.result.set("rows_per_second", written/time.Since(began).Seconds())
 	r.result.set("host_cpu_us_per_row", 1e6*(meanCPU(r.shard.hosts)-hostCPU).Seconds()/written)
 	r.result.set("relay_cpu_us_per_row", 1e6*(meanCPU(r.shard.relays)-relayCPU).Seconds()/written)
+	r.result.set("own_cpu_us_per_row", 1e6*(process.OwnCPU()-ownCPU).Seconds()/written)
 	return err
 }
 
