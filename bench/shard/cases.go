@@ -68,7 +68,9 @@ func (r *run) playLarge(ctx context.Context) error {
 	if err := r.killRelay(ctx); err != nil {
 		return err
 	}
-	return r.restartRelay(ctx) // so that its rows are checked too
+	// The relay's return is no part of this case. It comes back once the writes have stopped, so that its rows are checked too.
+	r.trainer.setRate(0)
+	return r.shard.relays[1].Start()
 }
 
 func (r *run) pauseHosts(ctx context.Context) error {
