@@ -49,7 +49,7 @@ On fresh virtual machines of 32 AMD EPYC cores with AVX2, one run in each line. 
 | 700,000, on another machine | **all fell behind** | 91 | 0.66 | 7.34 | 474 |
 | 960,000 | **all fell behind** | 84 | 0.55 | 6.12 | 26 |
 
-At 650,000 the nodes alone use 27 cores. The failures at 600,000 and 700,000 came while the machine was short of a tenth of its time, so the limit on a quiet one may be a little higher.
+At 650,000 the nodes alone use 27 cores. The failures at 600,000 and 700,000 came while the machine was short of 7 to 9% of its time, so the limit on a quiet one may be a little higher.
 Once behind, the shard stays there, and its hosts then seem cheap. In the run at 700,000 the stand-in and the checks took 6.4 µs a row, with every row in a backlog. That was not measured in a run that held.
 The rig's relays cost 3.6 to 3.9 µs. It had no audits and few checkpoints, and its rows were cheaper.
 
