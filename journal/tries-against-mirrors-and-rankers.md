@@ -29,3 +29,4 @@ The file was written in 32 other ways, and 22 settings got zeros, other units, u
 - The test of [552](bugs/552-training-counts-as-a-first-publish.md) had been deleted with its mocks. It is back, with a real rollback.
 - `torchrec_accepted.py` replaces a model in place with one that has other options. Its stand-in is rightly refused until the new receipt arrives, so it now waits through that refusal, within the same 60 s and still before any flush.
 - `test_a_compiled_call_that_reads_a_replaced_weight_raises` makes two calls first, since only the second is compiled now.
+- `test_a_salvaged_tower_is_tagged_in_a_cluster_with_other_partitions` has a cluster of its own. The shared one has half-loaded tables, so the import of its salvage now fails, as it should.

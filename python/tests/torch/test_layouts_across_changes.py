@@ -173,17 +173,17 @@ def test_a_rollback_to_an_earlier_freshets_export_tags_its_tower(cluster, publis
     expect_a_tag(publisher, "exported", tower)
 
 
-def test_a_salvaged_tower_is_tagged_in_a_cluster_with_other_partitions(
-    cluster, publisher, reader, eventually, tmp_path
-):
+def test_a_salvaged_tower_is_tagged_in_a_cluster_with_other_partitions(eventually, tmp_path):
+    """The shared cluster has tables that other tests have left half loaded, so its salvage would be no whole model."""
     tower = nn.Linear(8, 4, bias=False)
-    freshet.torch.attach(publisher, [], {"salvaged": tower}).close()
-    eventually(lambda: freshet.torch.load_dense(reader, "salvaged", nn.Linear(8, 4, bias=False)))
-    (host,) = cluster.hosts
-    host.running.send_signal(signal.SIGTERM)
-    host.running.wait()
-    salvage = ["salvage", tmp_path / "saved", "--partial", "--data", cluster.folder / host.name]
-    subprocess.run(["freshet", *salvage, "--config", cluster.config], check=True)
+    with (
+        Cluster(TABLES) as cluster,
+        Publisher(cluster.origin_addresses, "trainer") as publisher,
+        freshet.Reader(cluster.relay_addresses) as reader,
+    ):
+        freshet.torch.attach(publisher, [], {"salvaged": tower}).close()
+        eventually(lambda: freshet.torch.load_dense(reader, "salvaged", nn.Linear(8, 4, bias=False)))
+        salvage(cluster, tmp_path / "saved")
     with Cluster(TABLES, settings={"partitions": 1, "groups": 1}) as other:
         subprocess.run(
             ["freshet", "import", tmp_path / "saved", "--doubtful=take", "--config", other.config], check=True
