@@ -17,7 +17,7 @@ All gave the trainer's scores, apart from these:
 
 Every weight of a model counted its steps, so a call could be checked for zeros, torn towers and mixed releases. Six threads called an eager and two compiled rankers, with and without autocast, under a bound of 10 s.
 Meanwhile the trainer was killed twice and restarted from a checkpoint, a host, both relays and an origin node were killed, and the release was switched and switched back.
-The first check looked each row up twice, and so reported wrong scores whenever a row changed in between. That was the script's fault.
+The first check looked each row up twice, and so reported wrong scores whenever a row changed in between. That was the script's fault. With one lookup, all 17,897 answers were right, and 94 calls were refused.
 Threads that make their first compiled calls together, in two modes of autocast, had one graph compiled up to eight times, and under `fullgraph` a call raised. `cce6a6c3` compiled as often. The cause was not found, and the manual now says to warm up first.
 
 ## Settings
@@ -29,3 +29,4 @@ The file was written in 32 other ways, and 22 settings got zeros, other units, u
 - The test of [552](bugs/552-training-counts-as-a-first-publish.md) had been deleted with its mocks. It is back, with a real rollback.
 - `torchrec_accepted.py` replaces a model in place with one that has other options. Its stand-in is rightly refused until the new receipt arrives, so it now waits through that refusal, within the same 60 s and still before any flush.
 - `test_a_compiled_call_that_reads_a_replaced_weight_raises` makes two calls first, since only the second is compiled now.
+- `test_a_salvaged_tower_is_tagged_in_a_cluster_with_other_partitions` has a cluster of its own. The shared one has half-loaded tables, so the import of its salvage now fails, as it should.

@@ -112,12 +112,16 @@ func (s *Service) judge(now time.Duration, in *tenure, p *proposal) error {
 		verdict.Answered(0)
 		return err
 	}
-	done, rows := p.done, s.ledgers[p.group]
+	done, number := p.done, p.group
 	p.done = func(outcome ledger.Outcome) {
-		if verdict.NoteAbsent != nil && outcome.Version != 0 {
-			verdict.NoteAbsent(absentRows(rows.View(), parsed))
+		version := row.Version(outcome.Version)
+		if outcome.Err != nil {
+			version = 0
 		}
-		verdict.Answered(row.Version(outcome.Version))
+		if verdict.NoteAbsent != nil && version != 0 {
+			verdict.NoteAbsent(absentRows(s.ledgers[number].View(), parsed))
+		}
+		verdict.Answered(version)
 		if verdict.Overtaken {
 			outcome = ledger.Outcome{Err: cmp.Or(outcome.Err, errOvertaken)}
 		}
