@@ -123,6 +123,10 @@ func split(values []byte, lengths []uint32, count int) (each [][]byte) {
 	return each
 }
 
+// firstRevision is the releases_revision of a caller that follows no switch. Sweeps and scans read one release, live or not.
+// With no revision a ready host may refuse it for not being live, and such a refusal would say nothing of the bound or of /readyz.
+const firstRevision = 1
+
 // sweepHost asks a host for all of its rows, again and again. It asks more often while it is refused,
 // and most often just after a start, so that it gets the first answers that the host gives.
 func (r *run) sweepHost(n *node) {
@@ -137,7 +141,7 @@ func (r *run) sweepHost(n *node) {
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 		defer cancel()
-		request := &freshetv1.LookupRequest{Table: r.withRelease(r.model.tables[table].name), Ids: r.model.ids(rows)}
+		request := &freshetv1.LookupRequest{Table: r.withRelease(r.model.tables[table].name), Ids: r.model.ids(rows), ReleasesRevision: firstRevision}
 		sent := r.now()
 		response, err := freshetv1.NewLookupServiceClient(l).Lookup(ctx, request)
 		got := r.now()
@@ -229,7 +233,7 @@ func (r *run) scanHost(n *node) {
 		}
 		ctx, cancel := context.WithTimeout(r.ctx, 3*time.Second)
 		a := Answer{Kind: scan, Host: n.host, Table: random.IntN(ballastTable), Sent: r.now()}
-		request := &freshetv1.ScanRequest{Table: r.withRelease(r.model.tables[a.Table].name), PageSize: 500}
+		request := &freshetv1.ScanRequest{Table: r.withRelease(r.model.tables[a.Table].name), PageSize: 500, ReleasesRevision: firstRevision}
 		for {
 			page, err := freshetv1.NewLookupServiceClient(l).Scan(ctx, request)
 			if err != nil {

@@ -53,3 +53,7 @@ Counting to the relay's answer would have let a slow answer through. The price i
 | Five tests in `status` of hosts that hold a switch back (`TestAHostThatIsCutOffBetweenTwoCompletionsHoldsASwitchBack...`, `TestAHostThatHasMissedARollback...`, `TestADeadHostThatHadTheLastFilling...`, `TestARestartedRelayHoldsARefilledRelease...`), and their three mutants | They tested the deleted mechanism. `TestAHostThatIsCutOffBetweenTwoCompletionsServesNoPartAfterTheSwitch` checks the promise on real processes, with no bound and with restarted relays. At `cce6a6c3` the host answered "found [true false]". |
 | `TestARegionThatIsPutBackWaitsForNoImportAndNoLoadingRelease`, `TestARegionThatIsPutBackWaitsForNoImportOfTheNextRelease` | They demanded a refusal. They now demand that the region gets the live release and keeps the pending one. |
 | `TestAHostsWordOnReleasesStandsOnlyUntilARelayKnows`, `test_a_new_reader_believes_a_ready_host_until_a_relay_knows_the_live_release` | The relay is asked once the 10 s have passed. Asked at once, it was the case of bug 559. |
+
+## The audit's sweeps
+
+The audit's `together` (seed 710710) then broke `readyz` 302 times. Its sweeps read `base` directly while another release was live, and sent no `releases_revision`. Hosts refused as this rule says, and rightly stayed ready for the live release. The sweeps and scans now send a revision, as the manual asks of direct callers. No checker changed, and hosts answer them again wherever they did before this rule.
