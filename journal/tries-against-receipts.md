@@ -26,6 +26,8 @@ A node was killed every five seconds, and a trainer published plainly throughout
 
 A recorder of clients ran under 38 faults, beside releases, drops, drains and changes of relays, with 248,907 rows written and 10 million looked up. It had no breach of
 published values, "not found", durability, order, fencing, never backward, freshness, expiry, scans, switches or the budget, and caught each false entry that was planted.
+A second run added rollbacks, exports, imports and a rescue, with 557,864 rows written. No row or answer was wrong. One model's lookups were refused at its bound of 33 s, since the rescue took 29 s on overloaded cores.
+It also reported a hang, which was the recorder's own `complete` of a retired release. Another recorder had racing writers, a dead leader, a loss of the origin's power, a pause and a cut: 1.3 million rows, and no breach.
 
 ## `chaos`
 
