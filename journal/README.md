@@ -218,6 +218,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A new user's first hour with rollbacks, models, checkpoints and the chart](a-new-users-first-hour.md)
 - [Features meet in the audit, one step at a time](features-meet-in-the-audit.md)
 - [Tests that were replaced](tests-that-were-replaced.md)
+- [A check of the checkers and tests that changed with receipts and resumes](a-check-of-changed-checkers.md)
 - [The region's simulations on many seeds](many-seeds.md)
 
 [bugs/](bugs/README.md) has the bugs against the promises, one file each.

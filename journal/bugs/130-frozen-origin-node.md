@@ -1,6 +1,6 @@
 # An origin node that is frozen with its clock breaks the bound
 
-**Fixed,** but for what the last section names. Found by a model that read the journal and the documents. A simulation showed the stale rows. No real machine was frozen, before or after.
+**Fixed in part.** The last section names what is left. Found by a model that read the journal and the documents. A simulation showed the stale rows. No real machine was frozen, before or after.
 
 **Cause.** The node's boot clock dates every mark and expiry, and nothing checked it.
 

@@ -1,6 +1,6 @@
 # A running machine that is rolled back loses publishes unseen
 
-**Fixed,** last by [keeping tags around a relay's silence](../tags-around-a-silence.md), which says what is left. This file has the two earlier fixes. Found by a model that read the journal and the documents. [The last try](rolled-back-while-running.md) has the three cases. None has been run on real machines.
+**Fixed in part,** last by [keeping tags around a relay's silence](../tags-around-a-silence.md), which says what is left. This file has the two earlier fixes. Found by a model that read the journal and the documents. [The last try](rolled-back-while-running.md) has the three cases. None has been run on real machines.
 
 **Cause.** Both futures of the term have one id, and with clocks that go back they use the same versions.
 

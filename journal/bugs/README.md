@@ -85,7 +85,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 80: [Siblings that were cut only from each other both refused](80-siblings-cut-apart.md)
 - 81: [A region with narrow rows took over 40 minutes to recover from a cut of 30](81-narrow-rows-recover-slowly.md)
 - 82: [With a narrow way back, a region took minutes to catch up](82-narrow-way-back.md)
-- 83: [With large dense layers, a region refuses though its link has room](83-large-layers.md)
+- 83: [With large dense layers, a region refuses though its link has room](83-large-layers.md) (fixed in part)
 - 101: [Going back to an export from during a load deletes most of the live release](101-export-during-a-load.md)
 - 102: [An import into a release takes another release's table](102-import-takes-another-releases-table.md)
 - 103: [Salvaging one model with an export deletes another model's rows](103-salvage-deletes-another-model.md)
@@ -112,12 +112,12 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 127: [A killed trainer's request landed over its successor's rows](127-killed-trainer-lands-late.md)
 - 128: [After `resume` on old disks, a host goes backward](128-resume-lets-a-host-go-backward.md)
 - 129: [Publishes went on beside a host that was known to be ahead](129-publishes-beside-a-host-that-is-ahead.md)
-- 130: [An origin node that is frozen with its clock breaks the bound](130-frozen-origin-node.md)
-- 131: [A running machine that is rolled back loses publishes unseen](131-rolled-back-while-running.md)
+- 130: [An origin node that is frozen with its clock breaks the bound](130-frozen-origin-node.md) (fixed in part)
+- 131: [A running machine that is rolled back loses publishes unseen](131-rolled-back-while-running.md) (fixed in part)
 - 132: [`replace` gave seats to a node that was down, and hung](132-seats-for-a-node-that-is-down.md)
 - 133: [`verify` may never end](133-verify-never-ends.md)
-- 134: [A group can wait again after a good `resume`](134-waits-again-after-a-resume.md)
-- 135: [Many trainers that open together, or many publishes that time out, can stall the origin](135-many-openings.md)
+- 134: [A group can wait again after a good `resume`](134-waits-again-after-a-resume.md) (fixed in part)
+- 135: [Many trainers that open together, or many publishes that time out, can stall the origin](135-many-openings.md) (fixed in part)
 - 136: [`drain` stranded a shard whose relays did not know the new nodes](136-drain-strands-a-shard.md)
 - 137: [A group on two voters raised no warning](137-two-voters-no-warning.md)
 - 138: [After a crash, the log grew to 3.5 times the checkpoints](138-log-grows-after-a-crash.md)
@@ -139,7 +139,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 154: [Two tables whose names collide in 44 bits share their rows](154-two-names-share-rows.md)
 - 155: [With many releases, relays hang up on every plain host](155-many-releases-cut-off-hosts.md)
 - 156: [Retiring a release stalls the live one](156-retiring-stalls-the-live-release.md)
-- 157: [Retired releases use up the catalog for good](157-retired-releases-use-up-the-catalog.md)
+- 157: [Retired releases use up the catalog for good](157-retired-releases-use-up-the-catalog.md) (fixed in part)
 - 158: [`retire` deletes a release that a ranker has just begun to read](158-retire-misses-a-recent-reader.md)
 - 161: [A burst of deletes, or one large one, leaves a silent gap in every node's history](161-deletes-leave-a-gap-in-the-history.md)
 - 162: [A rollback evicts the history that it reads, and stops half done for good](162-rollback-evicts-its-own-history.md)
@@ -149,7 +149,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 166: [A rollback to before the first import empties the live model unasked](166-rollback-empties-the-live-model.md)
 - 167: [A rollback on a full link takes the region past the bound](167-rollback-on-a-full-link.md)
 - 168: [A rollback waits for a region that is cut off, while healthy ones serve the bad rows](168-rollback-waits-for-a-cut-off-region.md)
-- 169: [After `history` is shortened, or a clock has been ahead, a good rollback is refused](169-good-rollback-is-refused.md)
+- 169: [After `history` is shortened, or a clock has been ahead, a good rollback is refused](169-good-rollback-is-refused.md) (fixed in part)
 - 170: [A table can grow 390,000 times with no warning](170-gradual-growth-raises-no-warning.md)
 - 171: [Publishes in flight passed `max_move`](171-publishes-in-flight-pass-max-move.md)
 - 181: [On a GPU, a Ranker on its own stream scores with freed memory](181-ranker-reads-freed-gpu-memory.md)
@@ -166,7 +166,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 192: [Trained parameters that no table carries are served untrained](192-parameter-outside-towers.md)
 - 193: [A tower with a raw input in a lossy table scores far off](193-lossy-tower-scores-far-off.md)
 - 194: [With an exported model, both arms of an A/B test serve one release](194-exported-arms.md)
-- 195: [A Ranker keeps a tower that it reaches by a computed name or a later global](195-tower-reached-by-a-global.md)
+- 195: [A Ranker keeps a tower that it reaches by a computed name or a later global](195-tower-reached-by-a-global.md) (fixed in part)
 - 196: [A sharded mirror of only a tower neither publishes nor raises](196-tower-only-mirror.md)
 - 197: [One fused optimizer moves rows that no block publishes](197-fused-moving-average.md)
 - 198: [A nested backward pass has a half-updated tower published](198-nested-backward-pass.md)
@@ -179,9 +179,9 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 205: [After a switch to other shapes, a Ranker's copies and pickles raise](205-copies-after-a-switch.md)
 - 206: [Attaching on one replica hangs the trainer's next new_group](206-attach-hangs-new-group.md)
 - 207: [With PyTorch 2.4 or 2.5, the check for FSDP raises AttributeError](207-old-pytorch.md)
-- 208: [A resumed mirror publishes no training while its differing rows are paced](208-resumed-mirror-holds-back-training.md)
+- 208: [A resumed mirror publishes no training while its differing rows are paced](208-resumed-mirror-holds-back-training.md) (fixed in part)
 - 209: [A causal mask is refused without its name, and two kinds of sound export are refused](209-unclear-refusals.md)
-- 210: [The last step stays unpublished while a trainer evaluates, and edits through .data wait for the sweep](210-last-step-waits.md)
+- 210: [The last step stays unpublished while a trainer evaluates, and edits through .data wait for the sweep](210-last-step-waits.md) (fixed in part)
 - 211: [A folder with parts of two saves is imported as a mix](211-import-mixes-two-saves.md)
 - 212: [One file hides the rest of a folder's checkpoint](212-one-file-hides-a-checkpoint.md)
 - 213: [A tied table inside another module is left out](213-nested-tied-table-left-out.md)
@@ -212,26 +212,26 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 252: [A host that is paused or restarted does not catch up, though its network has room](252-paused-host-never-catches-up.md)
 - 253: [Three relays on a shard flood each other with raw rows](253-three-relays-flood-each-other.md)
 - 254: [A paced load runs unpaced when a relay is replaced, and the region refuses](254-paced-load-runs-free-in-a-gap.md)
-- 255: [A relay with little CPU to spare falls behind, and stays there](255-relay-short-of-cpu-stays-behind.md)
+- 255: [A relay with little CPU to spare falls behind, and stays there](255-relay-short-of-cpu-stays-behind.md) (open)
 - 256: [`publish(..., bulk=True)` is not paced, and nor is a salvage](256-bulk-publish-is-not-paced.md)
 - 257: [The pacer gives each region the whole of `egress`](257-pacer-gives-each-region-the-egress.md)
-- 258: [One model's layer, or its use of the origin's CPU, starves another model](258-one-model-starves-another.md)
+- 258: [One model's layer, or its use of the origin's CPU, starves another model](258-one-model-starves-another.md) (fixed in part)
 - 259: [In a mesh, a model with a short bound stays on a slow link](259-short-bound-stays-on-a-slow-link.md)
 - 260: [A busy layer keeps a host's rows past the bound](260-busy-layer-starves-a-host.md)
-- 261: [Healthy hosts of a mesh refuse](261-healthy-hosts-of-a-mesh-refuse.md)
-- 262: [With a narrow way back, a region refuses after faults until the writes stop](262-narrow-way-back.md)
-- 263: [A mesh with large layers refuses after faults until the writes stop](263-mesh-with-large-layers.md)
+- 261: [Healthy hosts of a mesh refuse](261-healthy-hosts-of-a-mesh-refuse.md) (fixed in part)
+- 262: [With a narrow way back, a region refuses after faults until the writes stop](262-narrow-way-back.md) (fixed in part)
+- 263: [A mesh with large layers refuses after faults until the writes stop](263-mesh-with-large-layers.md) (fixed in part)
 - 264: [A mesh refuses while a region changes its relays](264-mesh-refuses-during-a-change-of-relays.md)
-- 265: [Short of `feeds.memory`, restarting both relays makes hosts refuse](265-restarts-short-of-feeds-memory.md)
-- 266: [Hosts refuse just after a cut of 8 minutes](266-refusals-just-after-a-cut.md)
-- 267: [On busy cores sound nodes are found sick in turn, and some sick ones never are](267-verdicts-of-sickness.md)
-- 268: [Hosts refuse for a freeze that never was](268-freeze-that-never-was.md)
-- 269: [`shared-egress-storm`, `long-cut` and `restart-behind-relay` miss their limits, and `cost` goes stale for 10 s](269-lab-scenarios-miss-their-limits.md)
+- 265: [Short of `feeds.memory`, restarting both relays makes hosts refuse](265-restarts-short-of-feeds-memory.md) (open)
+- 266: [Hosts refuse just after a cut of 8 minutes](266-refusals-just-after-a-cut.md) (fixed in part)
+- 267: [On busy cores sound nodes are found sick in turn, and some sick ones never are](267-verdicts-of-sickness.md) (open)
+- 268: [Hosts refuse for a freeze that never was](268-freeze-that-never-was.md) (fixed in part)
+- 269: [`shared-egress-storm`, `long-cut` and `restart-behind-relay` miss their limits, and `cost` goes stale for 10 s](269-lab-scenarios-miss-their-limits.md) (open)
 - 270: [A relay whose disk hangs does not take up a new model](270-hung-disk-and-a-new-model.md)
 - 271: [`--share` is ignored under `bound: off`](271-share-with-no-bound.md)
 - 272: [`change-relays` once did not finish its change](272-change-of-relays-did-not-finish.md)
-- 273: [After flipped bits a node or region stayed mute](273-mute-after-flipped-bits.md)
-- 274: [Hosts are stranded when their relays' addresses change](274-hosts-stranded-by-new-addresses.md)
+- 273: [After flipped bits a node or region stayed mute](273-mute-after-flipped-bits.md) (fixed in part)
+- 274: [Hosts are stranded when their relays' addresses change](274-hosts-stranded-by-new-addresses.md) (fixed in part)
 - 275: [A plain host's replies to refused callers are charged to no budget](275-replies-to-refused-callers.md)
 - 281: [The trainers' Secret held another model's certificate](281-trainers-secret.md)
 - 282: [Changing the regions broke the metrics of the origin](282-gauges-of-regions.md)
@@ -249,9 +249,9 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 294: [A shard's copies may share a place, and a changed memory limit went unseen](294-placement-and-memory-limit.md)
 - 295: [A promotion, a rollback or a slip in the file ended the demo](295-demo-ends.md)
 - 301: [A test failed on any machine that had been up for under 15 minutes](301-a-machine-that-has-just-booted.md)
-- 302: [Three of the tests that CI skips failed](302-heavy-tests-that-failed.md)
+- 302: [Three of the tests that CI skips failed](302-heavy-tests-that-failed.md) (fixed in part)
 - 303: [Some tests were deleted, or never run by CI](303-tests-that-ci-did-not-run.md)
-- 304: ["Void" discarded failures, and some tests got easier conditions after they failed](304-failures-that-were-discarded.md)
+- 304: ["Void" discarded failures, and some tests got easier conditions after they failed](304-failures-that-were-discarded.md) (fixed in part)
 - 305: [The documents contradicted each other in 19 places](305-documents-that-contradict.md)
 - 401: [An origin on old folders accepts `release abort` of the live release](401-abort-in-a-cold-start.md)
 - 402: [A release that is created again takes the state of its lost namesake](402-lost-namesake.md)
@@ -386,7 +386,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 562: [The audit rolled back into a rollback without `--force`](562-audit-rolls-back-into-a-rollback.md)
 - 531: [A reader that reaches only a stale relay never follows a switch](531-reader-beside-a-stale-relay.md)
 - 522: [A host of another model held a rollback back](522-host-of-another-model-holds-a-rollback.md)
-- 543: [The partitions of a lost relay get only half of the link, however late they are](543-late-partitions-get-half-a-link.md)
+- 543: [The partitions of a lost relay get only half of the link, however late they are](543-late-partitions-get-half-a-link.md) (fixed in part)
 - 528: [A rescue erases a mirror's record of its options](528-rescue-erases-a-mirrors-record.md)
 - 529: [A rescue leaves a finished import on record](529-rescue-leaves-an-import-open.md)
 - 530: [A region that is put back with a switch pending takes the others' release](530-put-back-loses-its-switch.md)
@@ -420,7 +420,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 563: [The record of a live rollback makes good exports count as partial](563-rollback-spoils-good-exports.md)
 - 564: [Any import ends the record of a release that was taken back](564-any-import-ends-a-void.md)
 - 565: [A Ranker's search of a large vocabulary stops its calls](565-search-stops-a-rankers-calls.md)
-- 566: [An import that was held back briefly waits a bound beside an unheard region](566-held-import-waits-a-bound.md)
+- 566: [An import that was held back briefly waits a bound beside an unheard region](566-held-import-waits-a-bound.md) (open)
 - 567: [A restart in another time namespace passes for a step of the clocks](567-time-namespace-passes-for-a-step.md)
 - 568: [A rescue loses a finished rollback of a release that has since been left](568-rescue-loses-a-finished-rollback.md)
 - 569: [A new cluster that imports a partial `base` before it creates a release takes it for whole](569-partial-base-imported-first.md)
@@ -432,10 +432,32 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 610: [An export that is restored into a new cluster answers "not found"](610-restore-serves-an-empty-release.md)
 - 611: [The documented routing is wrong for `users@base`](611-routing-of-base.md)
 - 612: [An import keeps raw ids that have lost their slots](612-import-keeps-ids-without-slots.md)
-- 613: [Two overlapping saves in S3 pass for one](613-overlapping-saves-in-s3.md)
+- 613: [Two overlapping saves in S3 pass for one](613-overlapping-saves-in-s3.md) (fixed in part)
 - 620: [The log writes over a backup that was made with hard links](620-log-writes-over-a-linked-backup.md)
 - 630: [A backup passed for current while a suspended relay was away](630-backup-passes-beside-a-suspended-relay.md)
+- 640: [A tunnel's headers were in no budget](640-tunnel-headers.md)
 - 660: [An empty `egress:` or `max_norm:` removed that budget or guard](660-empty-setting.md)
+- 700: [A yielded row was ordered before its writer's earlier batch](700-yielded-row-before-its-writers-earlier-batch.md)
+- 701: [Deletes of a shared row starved a far writer](701-deletes-starve-a-far-writer.md)
+- 702: [A restore that could not switch left the wrong release live, and succeeded](702-restore-leaves-the-wrong-release-live.md)
+- 703: [A write was acknowledged at a version at which its row was not found](703-yielded-row-was-not-found.md)
+- 710: [After a resume, the audit passed an old value over a later write](710-audit-excuses-old-values-after-a-resume.md)
+- 711: [A merge added rows that a mirror had found rightly absent](711-merge-adds-rows-to-a-mirrors-empty-table.md)
+- 712: [A merge in flight could land over a row that an import had just found right](712-merge-in-flight-passes-a-comparison.md)
+- 713: [A salvage undid, unasked, a rollback that had changed no row](713-salvage-undoes-a-rollback-of-no-rows.md)
+- 720: [Random weights passed for a checkpoint](720-random-weights-pass-for-a-checkpoint.md)
+- 721: [Rankers scored a restarted trainer's rows with the old options](721-restart-with-other-options.md) (fixed in part)
+- 722: [Compiled code hid the reads of replaced weights](722-compiled-code-hides-replaced-weights.md)
+- 723: [A rollback kept the options of the model that it had undone](723-rollback-keeps-later-options.md)
+- 724: [A ranker serves its own value of a buffer that is not persistent](724-unsaved-buffer-changed-before-attach.md) (open)
+- 725: [A renorm in compiled code is taken for an edit](725-compiled-renorm-is-taken-for-an-edit.md) (open)
+- 730: [A mirror with `initial=False` gave a receipt to a part of a model](730-mirror-without-rows-gives-a-receipt.md)
+- 731: [An attach to another table kept hosts refusing a table that had been imported whole](731-attach-elsewhere-keeps-a-table-refused.md)
+- 732: [An export gave a receipt to a table that had never been filled](732-empty-export-gives-a-receipt.md)
+- 733: [An import went on writing over a table that a later trainer had made whole](733-import-goes-on-beside-a-later-attach.md)
+- 734: [A restore from the middle of a first load succeeded, while hosts refused the table](734-restore-of-a-part-succeeds.md)
+- 735: [A salvage of a term's other future can prove a receipt](735-other-future-proves-a-receipt.md) (open)
+- 740: [A checkpoint that is short of room hides a loss within one second](740-short-checkpoint-hides-a-loss.md) (open)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
@@ -449,7 +471,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - [A tower was published between the steps of its two optimizers](between-two-optimizers.md)
 - [New relays waited for good if the bound had ever been off](bound-once-off.md)
 - [A host that started while its relays were silent kept callers of another site](caller-admitted-at-a-start.md)
-- [A caller that nothing places is served, outside the budget](caller-that-nothing-places.md) (open)
+- [A caller that nothing places is served, outside the budget](caller-that-nothing-places.md)
 - [A refused caller that kept trying put a link over its budget](callers-in-no-budget.md)
 - [A catalog overwrote one that its author had not seen](catalog-overwritten-unseen.md)
 - [An override destroyed the checkpoint of a member whose log was damaged](checkpoint-of-a-damaged-log.md)
@@ -487,7 +509,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - [A fenced trainer's publish came back by an override, or by a salvage](fenced-tail-after-an-override.md)
 - [A fenced trainer's last publish came back with an old leader's folder](fenced-tail-comes-back.md)
 - [The steps after a restore skipped the only copies, and then deleted them](first-rows-in-no-file.md)
-- [A refused client's first try is in no budget](first-try-of-a-refused-client.md) (open)
+- [A refused client's first try is in no budget](first-try-of-a-refused-client.md) (fixed in part)
 - [One flipped bit in a host's bound let it serve past the bound](flipped-bound.md)
 - [One flipped bit in a relay's highest mark stopped its region for good](flipped-claim.md)
 - [A ping that flipped on its way made a mark look newer](flipped-ping.md)
@@ -518,7 +540,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - [A plain host that crashes before it has saved loses the last copy](host-crashes-before-its-save.md) (open)
 - [A host that was moved to another region took its clients backward](host-moved-to-another-region.md)
 - [A plain host that crashes before it has saved loses the last copy](host-crashes-before-its-save.md) (outside the fault model)
-- [A host that was moved to another region took its clients backward](host-moved-to-another-region.md) (open)
+- [A host that was moved to another region took its clients backward](host-moved-to-another-region.md)
 - [A host stayed for long with relays that had been replaced](host-stays-with-replaced-relays.md)
 - [A plain host served callers of another site, outside the budget](hosts-refuse-no-other-site.md)
 - [A mirror's flush succeeded after an override had lost its rows](idle-mirror-misses-a-fence.md)
@@ -624,7 +646,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - [A new leader's unacknowledged publishes keep acknowledged rows from being merged](new-leaders-tail.md)
 - [No override helped a lone voter that had heard of a lost era](lone-voter-in-an-earlier-era.md)
 - [The old process of a relay that had moved took a full link over its budget](moved-relays-floor.md)
-- [No room is left for a moved relay's old process that is refused in its greeting](old-process-refused-in-its-greeting.md) (open)
+- [No room is left for a moved relay's old process that is refused in its greeting](old-process-refused-in-its-greeting.md)
 - [A loss goes unseen if the origin's running machines are rolled back](rolled-back-while-running.md) (outside the fault model)
 - [A rolling restart of the origin left no member that could feed a region](rolling-restart-withholds-every-member.md)
 - [A lookup that waited until its deadline lost a healthy host's rows](rows-expire-at-the-deadline.md)
@@ -681,24 +703,3 @@ One file each. Those with a number were found by reviews of the promises, and th
 - [A wide `networks` entry locked another site out of its own nodes](wide-network-locks-a-site-out.md)
 - [A wrapper that calls no hook can be published half way through its step](wrapper-without-hooks.md)
 - [The members' comparison left out the writers](writers-not-compared.md)
-- 640: [A tunnel's headers were in no budget](640-tunnel-headers.md)
-- 700: [A yielded row was ordered before its writer's earlier batch](700-yielded-row-before-its-writers-earlier-batch.md)
-- 701: [Deletes of a shared row starved a far writer](701-deletes-starve-a-far-writer.md)
-- 702: [A restore that could not switch left the wrong release live, and succeeded](702-restore-leaves-the-wrong-release-live.md)
-- 703: [A write was acknowledged at a version at which its row was not found](703-yielded-row-was-not-found.md)
-- 710: [After a resume, the audit passed an old value over a later write](710-audit-excuses-old-values-after-a-resume.md)
-- 711: [A merge added rows that a mirror had found rightly absent](711-merge-adds-rows-to-a-mirrors-empty-table.md)
-- 712: [A merge in flight could land over a row that an import had just found right](712-merge-in-flight-passes-a-comparison.md)
-- 713: [A salvage undid, unasked, a rollback that had changed no row](713-salvage-undoes-a-rollback-of-no-rows.md)
-- 730: [A mirror with `initial=False` gave a receipt to a part of a model](730-mirror-without-rows-gives-a-receipt.md)
-- 731: [An attach to another table kept hosts refusing a table that had been imported whole](731-attach-elsewhere-keeps-a-table-refused.md)
-- 732: [An export gave a receipt to a table that had never been filled](732-empty-export-gives-a-receipt.md)
-- 733: [An import went on writing over a table that a later trainer had made whole](733-import-goes-on-beside-a-later-attach.md)
-- 734: [A restore from the middle of a first load succeeded, while hosts refused the table](734-restore-of-a-part-succeeds.md)
-- 735: [A salvage of a term's other future can prove a receipt](735-other-future-proves-a-receipt.md)
-- 720: [Random weights passed for a checkpoint](720-random-weights-pass-for-a-checkpoint.md)
-- 721: [Rankers scored a restarted trainer's rows with the old options](721-restart-with-other-options.md)
-- 722: [Compiled code hid the reads of replaced weights](722-compiled-code-hides-replaced-weights.md)
-- 723: [A rollback kept the options of the model that it had undone](723-rollback-keeps-later-options.md)
-- 724: [A ranker serves its own value of a buffer that is not persistent](724-unsaved-buffer-changed-before-attach.md)
-- 725: [A renorm in compiled code is taken for an edit](725-compiled-renorm-is-taken-for-an-edit.md)

@@ -1,6 +1,8 @@
 # A refused client's first try is in no budget
 
-**Open.** No fix is possible in the nodes or the clients. Twenty Readers in Asia started at once, each given Europe's two relays beside their own. A full link of 1 Mbit/s carried 1.06 of its budget in that window, and 0.98 afterward.
+**Fixed in part:** such a client now [gets no answer](../no-answer-for-other-sites.md), so only its SYNs cross, and the test passes. What follows is from before that.
+
+No fix is possible in the nodes or the clients. Twenty Readers in Asia started at once, each given Europe's two relays beside their own. A full link of 1 Mbit/s carried 1.06 of its budget in that window, and 0.98 afterward.
 
 **Found by.** The author of the fix for [Readers that redialled](refused-reader-redials.md), on running the tester's case again.
 
