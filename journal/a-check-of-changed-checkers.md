@@ -34,3 +34,9 @@ Reading those of 700, 701, 703, 711 to 713 and 730 to 734 showed no lost row and
 
 A stand-in's wait for a first load has no test of its own, and goes by the words of the host's refusal. A reader waits only for the first such load of its life.
 A `Ranker` checks its towers' bound as a call begins, so that wait can take a call up to 10 s past the bound, as a slow lookup can.
+
+## What was done about it
+
+The change to `lab/traffic/rollback.go` was taken back, since it was looser. So the lab is as strict as before, and reports false `published` violations if a resume comes between a rollback and its reading of the versions. Reading those with `List` is the fix, and is not built. `chaos` has no passing run on this code.
+
+The audit's `together` was played again after its sweeps began to send a revision, and held on seeds 710710 and 710711. After the fixes of 700 and 703, `replace` and `restore-host` held on seed 231795, and `restore`, `restore-host`, `override` and `override-merge` on 710710.

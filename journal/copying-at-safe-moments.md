@@ -103,3 +103,10 @@ All are under `python/tests/torch`.
 | `test_statistics_gathered_without_a_step_are_not_lost`, two `test_a_mirror_seals_...`, `torchrec_after_close.py`, `torchrec_two_mirrors.py` | They expect the model's own weights, or count rows from after a flush. | `initial=False` now publishes what the origin lacks. |
 | `test_shared_memory.py`, `test_other_threads.py` | Deleted, for `test_no_other_thread_touches_the_model` and `test_a_weight_may_be_resized_or_shared_at_any_time`. | They paused the thread while it read the model or other threads' stacks. |
 | `test_adopted_towers.py` | Deleted. | Nothing is adopted. |
+
+## A first run on a GPU
+
+`python/tests/gpu` ran once at `bbd4457b`, on an NVIDIA H200 with PyTorch 2.11. Seventeen tests passed, and three failed. No GPU could be had again, so neither explanation below was tried on one, and nor were the later changes to tracing.
+
+- `test_a_step_in_a_block_does_not_wait_for_the_gpu[True]` and `test_only_an_edit_raises_though_it_is_still_queued_on_a_side_stream[False-True]` did not see their last update published. Each ends on the weights that the case before it had left in a shared cluster, and trains for less time than the mirror takes to begin. The mirror then rightly finds nothing to publish. A second model came to the same view by reading. Each test now has its own cluster.
+- `test_a_call_that_spans_refreshes_keeps_its_weights_and_then_frees_them` had the right scores, but 4,918,784 bytes allocated after its third round, against 4,918,272 after its first. A tower takes 2 MiB, so the weights were freed. Whether one small tensor leaks at each refresh is not known. The test is unchanged.

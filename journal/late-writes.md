@@ -41,7 +41,17 @@ Go clients published one row in a loop for 4 s, to three origin nodes in their o
 
 So writers that truly share rows lose about 40%, and the far one half, since it sends twice. The two earlier designs that excused nobody gave the far writer nothing, or took 99% from all.
 
-`BenchmarkAdmit` has 432 trainers in a group of 21,000 rows a second. The check costs 26 ns a row when requests take 50 ms, 68 ns at 0.9 s and 680 ns at 9 s, under a lock of that group alone. The record takes 16 bytes a row for 10 s, and at most 16 MiB for a group's writes. Whether this ends the collapse has not been measured here.
+`BenchmarkAdmit` has 432 trainers in a group of 21,000 rows a second. The check costs 26 ns a row when requests take 50 ms, 68 ns at 0.9 s and 680 ns at 9 s, under a lock of that group alone. The record takes 16 bytes a row for 10 s, and at most 16 MiB for a group's writes.
+
+**In `crowd`** the rule costs nothing that shows, and is not shown to end the collapse. These runs took turns on a new virtual machine of 32 AMD EPYC cores, with new seeds. `448496cd` has all the fixes of wrong answers, and not only this one. None had a violation.
+
+| | the reference, `b66370e3` | `448496cd` |
+|---|---|---|
+| origin CPU for a row, µs | 30.45; 16.35; 16.70 | 16.53; 17.27; 16.95 |
+| publish p99, ms | 22,951; 123; 191 | 100; 149; 108 |
+| passed | two of three | three of three |
+
+The reference's collapse was the machine's first run, in which it lost 64 s of CPU to its host. No run of the new code met such a loss.
 
 ## What is left
 

@@ -70,3 +70,7 @@ A lookup reads two more maps for each table, and a third once the table has had 
 A mirror asks for its receipts once nothing unacknowledged is as old as `attach`, which `mirror.behind` knew already. It opens its tables only after `attach` has checked the run and the extra rows, whose refusals would otherwise leave them open.
 Dense tables were at first refused during a first publish too. That broke both examples, which poll for the tower, and gained nothing, since one row is whole or not found.
 `test_mirror_receipts.py` replaces `test_the_training_of_a_release_until_its_switch_is_no_first_publish`, which tested the deleted `filled_in`. Tests that look a new table up now first wait until hosts serve it.
+
+## The TorchRec example
+
+The example waits for its towers and then scores, so it failed once hosts refused embeddings in their first load. It was first edited to wait for those too, which left every program like it broken. Hiding a tower until the receipt would call a published row "not found" for hours, and holding it back in the mirror still races with the other ranks. So stand-ins now wait for up to 10 s after a reader's first such refusal (`first_loads.py`). The unchanged example is its test: it failed without the wait, and passes with it.

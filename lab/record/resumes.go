@@ -13,6 +13,3 @@ func (r *Record) ExpectResume() { r.resumes.Add(1) }
 func (r *Record) isRaised(published, shown uint64) bool {
 	return published/perEra < shown/perEra && shown/perEra <= r.resumes.Load()
 }
-
-// Resumes returns how many have been expected.
-func (r *Record) Resumes() uint64 { return r.resumes.Load() }

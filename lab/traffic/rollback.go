@@ -49,8 +49,6 @@ type Rollback struct {
 	// rows is in random order.
 	rows   []int
 	values map[int][]byte
-	// resumes is how many there had been when it began.
-	resumes uint64
 }
 
 // Rows returns their number.
@@ -58,7 +56,7 @@ func (r Rollback) Rows() int { return len(r.rows) }
 
 // ExpectRollback takes the stopped trainer back to its checkpoint. The record takes the rollback for a publish of the checkpoint's rows.
 func (t *Traffic) ExpectRollback() Rollback {
-	r := Rollback{rows: t.model.Restore(), values: map[int][]byte{}, resumes: t.record.Resumes()}
+	r := Rollback{rows: t.model.Restore(), values: map[int][]byte{}}
 	now := t.now()
 	for _, row := range r.rows {
 		r.values[row] = t.model.Value(row)
@@ -89,9 +87,6 @@ func (t *Traffic) SettleRollback(ctx context.Context, origin Reader, r Rollback,
 				answers = t.ask(ctx, origin, rows, publishTimeout)
 			}
 			for i, answer := range answers {
-				if t.record.Resumes() != r.resumes {
-					answers[i].Version = 0 // It may be a resume's. The first host that has the row under its own version will tell that.
-				}
 				if !bytes.Equal(answer.Value, r.values[rows[i]]) {
 					t.violate(tally.Durable, "after the rollback the origin has %s at version %d, with another value than it had", t.describe(rows[i]), answer.Version)
 				}
