@@ -164,9 +164,25 @@ func (s storedCluster) startOnFolders(t *testing.T) cluster {
 	}
 	c.restartOn(folders, c.Processes()...)
 	if s.needsResume() {
-		c.resume()
+		c.resumeOneNodeFirst()
 	}
 	return c
+}
+
+// resumeOneNodeFirst lets some groups feed the empty relays before the others are resumed.
+// Those rows make the relays no witnesses for the others, which must still begin an era.
+func (c cluster) resumeOneNodeFirst() {
+	c.await(func() error {
+		for _, node := range c.Origins {
+			resumed, _ := freshetv1.NewMembershipServiceClient(c.dial(node.Address)).Resume(c.ctx, &freshetv1.ResumeRequest{})
+			if len(resumed.GetGroups()) > 0 {
+				return nil
+			}
+		}
+		return errors.New("no node could resume a group")
+	})
+	time.Sleep(5 * time.Second) // for the relays to be fed, and to report that
+	c.resume()
 }
 
 func TestAClusterStartsWholeOnStoredFolders(t *testing.T) {

@@ -35,8 +35,9 @@ type testimonies struct {
 }
 
 type testifier struct {
-	byGroup     [][]history.Thrice[Testimony]
-	hasVersions bool
+	byGroup [][]history.Thrice[Testimony]
+	// hadUnsealed says that it has reported, on this connection, versions from before its folder kept seals.
+	hadUnsealed bool
 	// listed is what Options.Listed last said. The claims of a relay that is not listed count for nothing.
 	listed bool
 	// firstHeard is when the connection's first claims came.
@@ -58,7 +59,8 @@ type question struct {
 
 // Testifier is what a connected relay has shown of its folder, for one group.
 type Testifier struct {
-	// HasSeal says that it has one of the group's seals straight from the origin, and HasVersions that it has rows or marks of any group.
+	// HasSeal says that it has one of the group's seals straight from the origin. HasVersions says that it has rows or marks
+	// of this group, or unsealed ones of any. Sealed versions of another group may have come since its folder was emptied.
 	HasSeal, HasVersions bool
 	// AskedAt and AnsweredAt are those of the last question that it has answered, or zero; see [Node.AskForClaims].
 	AskedAt, AnsweredAt time.Duration
@@ -133,7 +135,7 @@ func (n *Node) hearClaims(now time.Duration, peer *replica.Peer, frame *wire.Fra
 		relay = earlier
 	}
 	relay.listed = listed
-	relay.hasVersions = len(frame.Claims.Claims) > 0
+	relay.hadUnsealed = relay.hadUnsealed || len(frame.Claims.Claims) > 0 && !frame.Claims.KeepsSeals
 	if frame.AnswersForClaims && relay.open != nil {
 		relay.answered, relay.answeredAt, relay.open = *relay.open, now, nil
 	}
@@ -196,7 +198,7 @@ func (n *Node) Testifiers(group int) map[string]Testifier {
 	n.eachTestifier(func(name string, relay *testifier) {
 		all[name] = Testifier{
 			HasSeal:     slices.ContainsFunc(relay.byGroup[group], isDirectSeal),
-			HasVersions: relay.hasVersions,
+			HasVersions: len(relay.byGroup[group]) > 0 || relay.hadUnsealed,
 			AskedAt:     relay.answered.at,
 			AnsweredAt:  relay.answeredAt,
 			FirstHeard:  relay.firstHeard,
