@@ -24,6 +24,7 @@ A seal has a field of its own for the tag: 32 bits for its run, and 32 for its v
 So a group takes them only if its key is from the old software, and gives each relay 32 wrong guesses for each kind of claim. A thief who can make a member load again gets 32 more.
 
 **Costs.** 16 bytes of memory and about 7 in the image for each tag. That is 0.5 to 0.7 MB of memory for a group with under 680 versions a second, as before, and about 4 MB at 5,000. Each silence at another time keeps one more window, up to 16 MiB in all.
+Every image has all the tags, and a node keeps room for them ([740](bugs/740-short-checkpoint-hides-a-loss.md)).
 A relay that has been away for 15 s waits for one log entry before it is fed, also in a cluster of two relays, which never suspended one before. The feed protocol is raised.
 
 **What is left.**
@@ -32,7 +33,6 @@ A relay that has been away for 15 s waits for one log entry before it is fed, al
 - Runs are forgotten after 65,536 seconds with publishes. A suspended relay whose own seal is from then, and is above its suspension, is reported as ahead, and its region is not fed. That halts no group, since a thief could show another relay's seal so.
   `TestARelayIsNotFedOnASealThatTheGroupCanNoLongerJudge` has it.
 - A relay's window is dropped if later silences fill the 16 MiB. That takes four at different times, all unended, in the busiest group. Its seal is then judged by its run alone.
-- An image leaves the tags out if its disk is short of room: [740](bugs/740-short-checkpoint-hides-a-loss.md).
 - A host's seal is judged by its own tag only within its relay's window, or the newest 32,768 versions. Beyond that it takes the loss of the relays' folders too, which is in the fault model.
 
 ## If the lost future went on to an election

@@ -222,11 +222,8 @@ func (m *member) freeze(then func(Image, func(io.Writer) error)) {
 
 func (m *member) saveCheckpoint(then func()) {
 	m.saving = true
-	index, held, name := m.handed.Index, m.condition.Held, m.checkpointName()
+	index, bytes, name := m.handed.Index, m.condition.leastImageBytes(), m.checkpointName()
 	m.freeze(func(image Image, save func(io.Writer) error) {
-		if m.node.shortOfRoom() {
-			image.Limit(0)
-		}
 		var err error
 		m.node.run(CheckpointLane, func(time.Duration) error {
 			err = checkpoint.Write(m.node.options.Folder, name, name, save)
@@ -238,7 +235,7 @@ func (m *member) saveCheckpoint(then func()) {
 			m.saving = false
 			switch {
 			case err == nil:
-				m.saved, m.savedBytes = index, held
+				m.saved, m.savedBytes = index, bytes
 			case errors.Is(err, ErrMemory): // the next poll finds that, and the log is kept meanwhile
 			case m.phase != gone: // the save of a member that was given up is expected to fail
 				m.node.fail(fmt.Errorf("checkpoint of group %d: %w", m.number, m.node.withRoomNeeded(err)))

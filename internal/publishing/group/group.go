@@ -60,7 +60,7 @@ type group struct {
 
 	// mayHaveCheckpoint is false once the checkpoint file is known not to exist.
 	mayHaveCheckpoint bool
-	// savedBytes is about what the group held when its checkpoint was written.
+	// savedBytes is the group's leastImageBytes when its checkpoint was written.
 	savedBytes int64
 	// saving says that the checkpoint file is being replaced.
 	saving  bool

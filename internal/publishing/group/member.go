@@ -206,8 +206,8 @@ func (m *member) poll(now time.Duration) {
 			m.reload(now)
 			return
 		}
-		if m.condition.Held == 0 && m.rowCheck.loaded {
-			m.savedBytes = condition.Held
+		if m.condition.leastImageBytes() == 0 && m.rowCheck.loaded {
+			m.savedBytes = condition.leastImageBytes()
 		}
 		m.condition = condition
 		for _, note := range condition.Notes {

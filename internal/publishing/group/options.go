@@ -189,4 +189,9 @@ type Condition struct {
 	Reach int
 	// Unsaved and Held are the bytes changed since the last checkpoint, and in all.
 	Unsaved, Held int64
+	// TagBytes is what an image takes beyond Held for the tags of past landmarks. It counts for room, but does not space the rounds out.
+	TagBytes int64
 }
+
+// leastImageBytes is about the size of an image that leaves out all that can be recomputed.
+func (c Condition) leastImageBytes() int64 { return c.Held + c.TagBytes }

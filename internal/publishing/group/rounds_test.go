@@ -37,3 +37,23 @@ func TestALargeNodeSavesInEveryOtherRoundAndCutsItsLogInEach(t *testing.T) {
 		m.stop(0)
 	})
 }
+
+// The trainers write the same few rows again and again, so only the tags grow.
+func TestANodeKeepsRoomForTheTagsOfItsVersions(t *testing.T) {
+	script(t, 3, 1, func(w *world) {
+		m := w.machines[0]
+		w.checkpointBytes = 8 << 10
+		m.stop(0)
+		w.await(5*time.Minute, func() string {
+			if m.process == nil || m.process.status(0).Last < 3000 {
+				return "the log has few entries"
+			}
+			return ""
+		})
+		needed, held := m.process.node.Room()
+		forLog, forTags := w.checkpointBytes*9/4, int64(2000*5)
+		if needed < forLog+2*held+forTags {
+			w.violate("it keeps %d bytes for %d of rows, which leaves too few for over 2,000 tags", needed, held)
+		}
+	})
+}

@@ -88,17 +88,18 @@ func (n *Node) shortOfRoom() bool {
 }
 
 // Room returns how much of its disk the node must keep free, and how many bytes its groups hold. That allows for each checkpoint
-// that is written beside its old one, for rows that none has yet, for the log's least growth before and during a round, and for two entries on top of that.
+// that is written beside its old one, for rows and tags that none has yet, for the log's least growth before and during a round, and for two entries on top of that.
 // An Image must leave out whatever can be recomputed rather than take any of it.
 func (n *Node) Room() (needed, held int64) {
 	var largest, extra int64
 	for _, g := range n.groups {
 		held += g.condition.Held
-		largest = max(largest, g.condition.Held)
+		image := g.condition.leastImageBytes()
+		largest = max(largest, image)
 		if g.member != nil && g.member.phase == fetching {
-			extra += g.condition.Held
+			extra += image
 		} else {
-			extra += max(g.condition.Held-g.savedBytes, 0)
+			extra += max(image-g.savedBytes, 0)
 		}
 	}
 	return largest + extra + 2*n.roundBytes()/leastGrowthParts + 2*n.options.CheckpointBytes, held

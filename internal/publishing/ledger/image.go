@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"bufio"
+	"compress/gzip"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -22,7 +24,7 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
 
-// image is a run of sections: the summary as JSON, and then each copy.
+// image is a run of sections: the summary as JSON in gzip, and then each copy.
 //
 // The summary is exact as of Freeze. The copies are saved while publishing goes
 // on, and may be ahead of it. Replay gives each entry the version that it had
@@ -69,6 +71,36 @@ func (s *summary) lineageSum() history.Sum {
 	return s.Lineage.Sum(history.Position{History: s.History, Highest: s.Version}).With(s.NextTerm, 0)
 }
 
+// write compresses the summary. No part of it can be recomputed, so even a node whose disk has filled must find room for all of it.
+func (s *summary) write(w io.Writer) error {
+	compressed, err := gzip.NewWriterLevel(w, gzip.BestSpeed)
+	if err != nil {
+		return err
+	}
+	return errors.Join(json.NewEncoder(compressed).Encode(s), compressed.Close())
+}
+
+// readSummary reads a whole section. Older images have the JSON uncompressed.
+func readSummary(section io.Reader) (s summary, err error) {
+	buffered := bufio.NewReader(section)
+	first, err := buffered.Peek(1)
+	if err != nil {
+		return s, err
+	}
+	section = buffered
+	if first[0] != '{' {
+		if section, err = gzip.NewReader(buffered); err != nil {
+			return s, err
+		}
+	}
+	text, err := io.ReadAll(section)
+	if err != nil {
+		return s, err
+	}
+	err = json.Unmarshal(text, &s)
+	return s, err
+}
+
 // Freeze is part of group.Machine.
 func (l *Ledger) Freeze() group.Image {
 	frozen := summary{Version: l.version, Writers: l.writers.list(), Catalog: l.Catalog(), History: l.history, NextTerm: l.nextTerm, Grids: l.Grids()}
@@ -91,21 +123,6 @@ func (l *Ledger) Freeze() group.Image {
 
 func (m *image) Limit(ratio float64) { m.backlogRatio = ratio }
 
-// summaryWithinLimit leaves out the versions' tags if the disk has no room to spare for them. A node keeps room only
-// for its rows, and must be able to cut its log. The runs' tags still show every loss but one within a single second.
-func (m *image) summaryWithinLimit() summary {
-	var held int64
-	for _, c := range m.copies {
-		_, bytes := c.Unsaved()
-		held += bytes
-	}
-	limited := m.summary
-	if float64(len(limited.Lineage.VersionTags)) > m.backlogRatio*float64(max(held, 1)) {
-		limited.Lineage.VersionTags = nil
-	}
-	return limited
-}
-
 func (m *image) Save(w io.Writer) error {
 	m.ledger.dropping.RLock()
 	defer m.ledger.dropping.RUnlock()
@@ -116,7 +133,7 @@ func (m *image) Save(w io.Writer) error {
 		return group.ErrMemory
 	}
 	slices.SortFunc(m.summary.Writers, byActivity)
-	err := writeSection(w, func(w io.Writer) error { return json.NewEncoder(w).Encode(m.summaryWithinLimit()) })
+	err := writeSection(w, m.summary.write)
 	if m.summary.lineageSum() != m.sum || m.catalog.Damaged() || slices.ContainsFunc(m.summary.Writers, func(w writer) bool { return w.damaged() }) {
 		m.ledger.MarkDamaged()
 		return group.ErrMemory
@@ -144,11 +161,7 @@ func (m *image) Saved() {
 // Load is part of group.Machine. After an error the ledger must be dropped.
 func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 	l.Reset(now) // frees the old rows first, so that the node never holds the group twice
-	var saved summary
-	text, err := io.ReadAll(&sectionReader{r: r})
-	if err == nil {
-		err = json.Unmarshal(text, &saved)
-	}
+	saved, err := readSummary(&sectionReader{r: r})
 	if err != nil {
 		return fmt.Errorf("the writers of group %d: %w", l.group, err)
 	}

@@ -6,14 +6,10 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/wire"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
-// The machines are rolled back while they run, and a member then starts from an image that had no room for the versions' tags.
+// The machines are rolled back while they run, and a member then starts from an image that had no room to spare.
 func TestALossInTheSecondOfTheSnapshotIsSeenAfterACheckpointThatWasShortOfRoom(t *testing.T) {
-	if knownbug.StillFails(t, "the loss is not seen") {
-		return
-	}
 	lost := newSealingLeader(t)
 	kept, second := lost.restored(lost.backUp()), lost.version.Time()
 	lost.applyAll(SalvageEntry(second, 1))

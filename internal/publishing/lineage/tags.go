@@ -25,6 +25,8 @@ const (
 	fewestTags = 1 << 15
 	// mostTags bounds the memory, at 16 MiB. It is over 3 minutes of the busiest group.
 	mostTags = 1 << 20
+	// savedTagBytes is what a tag takes in an image, rounded up.
+	savedTagBytes = 7
 )
 
 // versionTags has the tags of some versions, in rising order.
@@ -86,6 +88,13 @@ func (v *versionTags) trimIfDue(relays register) {
 	})
 	v.list = slices.Delete(v.list, 0, max(0, len(v.list)-mostTags))
 	v.trimAt = len(v.list) + len(v.list)/4
+}
+
+// TagBytes returns about how much of an image the versions' tags take. Nothing can compute them again, so a node keeps room for them as for rows.
+func (l *Refusals) TagBytes() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return savedTagBytes * int64(len(l.past.tags.list))
 }
 
 // encode gives each sound tag in 4 bytes, after its version less the one before as a varint.
