@@ -27,9 +27,10 @@ type write struct {
 // A fact is that a row had some value, or was deleted, at some version.
 type fact struct {
 	Seen
-	sent   moment // It was not published before this.
-	known  moment // It had been published by this: it was acknowledged, or seen.
-	unsure bool   // It may have been lost, with every copy that the origin had.
+	sent    moment // It was not published before this.
+	known   moment // It had been published by this: it was acknowledged, or seen.
+	unsure  bool   // It may have been lost, with every copy that the origin had.
+	resumed bool   // Nothing but a resume can have given the value this version.
 }
 
 func (v *findings) mayBeLost(from, to moment) bool {
@@ -65,7 +66,7 @@ func (v *findings) learnFromWriters() {
 				if b.Sent > fencedAt {
 					v.breach("fencing", "%s was replaced or stopped at %s, but its publish of %s at %s was acknowledged", b.Writer, seconds(fencedAt), v.name(row), seconds(b.Sent))
 				}
-				v.learn(fact{Seen{row, w.version, w.hash}, b.Sent, b.Done, v.mayBeLost(b.Sent, b.Done)})
+				v.learn(fact{Seen: Seen{row, w.version, w.hash}, sent: b.Sent, known: b.Done, unsure: v.mayBeLost(b.Sent, b.Done)})
 			}
 			v.writes[row] = append(v.writes[row], w)
 		}
@@ -105,14 +106,47 @@ func (v *findings) learnFromReaders() {
 			}
 		}
 	}
+	v.checkResumedVersions()
+}
+
+// checkResumedVersions checks that each version from a resume is still the row's first of its era, now that all answers are known.
+func (v *findings) checkResumedVersions() {
+	for row, facts := range v.facts {
+		for i, f := range facts {
+			if f.resumed && !v.isFirstOfEra(f.Seen) {
+				v.breach("published", "%s was answered as %v, which only a resume explains, but that era had begun with %v", v.name(int32(row)), f.Seen, facts[i-1].Seen)
+			}
+		}
+	}
+}
+
+func (v *findings) isFirstOfEra(s Seen) bool {
+	i, _ := v.find(s.Row, s.Version)
+	return i == 0 || v.facts[s.Row][i-1].Version/era < s.Version/era
+}
+
+// overriddenSince says whether an override, as opposed to a resume, came after a write.
+func (v *findings) overriddenSince(w *write) bool {
+	return slices.ContainsFunc(v.Overrides, func(end moment) bool { return w.Sent < end && !slices.Contains(v.Resumes, end) })
 }
 
 // mayBeRaised says whether an override or a resume that came after a write can have given its value the version of an answer.
-// A resume gives only the first version of its era. After an override, a salvage may bring a value back under any.
+// Each resume adds one era, and gives only the first version of that. After an override, a salvage may bring a value back under any.
 func (v *findings) mayBeRaised(w *write, s Seen) bool {
-	i, _ := v.find(s.Row, s.Version)
-	firstOfEra := i == 0 || v.facts[s.Row][i-1].Version/era < s.Version/era
-	return slices.ContainsFunc(v.Overrides, func(end moment) bool { return w.Sent < end && (firstOfEra || !slices.Contains(v.Resumes, end)) })
+	var resumes uint64
+	for _, end := range v.Resumes {
+		if w.Sent < end {
+			resumes++
+		}
+	}
+	inReach := w.version == 0 || s.Version/era <= w.version/era+resumes
+	return v.overriddenSince(w) || resumes > 0 && inReach && v.isFirstOfEra(s)
+}
+
+// mayHaveAnyVersion says whether a write may have landed under a version that nothing has told.
+// A retry after a loss is a new publish. In a rounded table, one write may be known under two versions.
+func (v *findings) mayHaveAnyVersion(w *write, row int32) bool {
+	return w.version == 0 || v.mayBeLost(w.Sent, w.Done) || !w.acked && v.rounded(row)
 }
 
 // origin returns the write, if any, that a value with no acknowledged version came from.
@@ -122,8 +156,7 @@ func (v *findings) origin(a Answer, s Seen) *write {
 	}
 	var best *write
 	for i := range v.writes[s.Row] {
-		// A retry after a loss is a new publish. In a rounded table, one write may be known under two versions.
-		if w := &v.writes[s.Row][i]; w.hash == s.Hash && w.Sent <= a.Got && (w.version == 0 || restamped(w) || v.mayBeLost(w.Sent, w.Done) || !w.acked && v.rounded(s.Row)) {
+		if w := &v.writes[s.Row][i]; w.hash == s.Hash && w.Sent <= a.Got && (restamped(w) || v.mayHaveAnyVersion(w, s.Row)) {
 			if best == nil || w.Sent <= w.fencedAt {
 				best = w
 			}
@@ -141,6 +174,9 @@ func (v *findings) explain(a Answer, s Seen) {
 	if w.Sent > w.fencedAt {
 		v.breach("fencing", "%s was replaced or stopped at %s, but %s served its write of %s from %s", w.Writer, seconds(w.fencedAt), v.Hosts[a.Host].Name, v.name(s.Row), seconds(w.Sent))
 	}
+	resumed := !slices.ContainsFunc(v.writes[s.Row], func(w write) bool {
+		return w.hash == s.Hash && w.Sent <= a.Got && (v.mayHaveAnyVersion(&w, s.Row) || v.overriddenSince(&w))
+	})
 	overridden := v.mayBeRaised(w, s) && s.Version >= era && !v.eraHadBegun(s, w.Sent)
 	if overridden && w.acked {
 		// An override may bring back an older value only in place of ones that were lost.
@@ -174,7 +210,7 @@ func (v *findings) explain(a Answer, s Seen) {
 	if overridden {
 		sent = max(sent, v.lastSafe(s))
 	}
-	v.facts[s.Row] = slices.Insert(v.facts[s.Row], i, fact{s, sent, a.Got, unsure})
+	v.facts[s.Row] = slices.Insert(v.facts[s.Row], i, fact{s, sent, a.Got, unsure, resumed})
 }
 
 // resumedWithout says whether a fact is only an older value under the version of a resume that had lost a write. A salvage may bring that write back.
