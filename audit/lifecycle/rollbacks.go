@@ -74,8 +74,8 @@ func (o *operator) rollBack() bool {
 		return true
 	}
 	switch {
-	case p.then.receipts == open:
-		o.runRefused(string(open), command...)
+	case p.then.receipts == open, p.wouldCutBack(p.now):
+		o.runRefused(string(p.then.receipts), command...)
 		o.run(append(command, "--force")...)
 	case p.mayBePartial(p.now), p.then.receipts == unsure:
 		o.runOrConfirm("--force", command...)

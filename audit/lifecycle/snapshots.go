@@ -102,10 +102,10 @@ func (o *operator) goBack() bool {
 		o.runRefused(partial[0].name+" was still loading", command...)
 		command = importOf(e, restorable)
 	}
-	if slices.ContainsFunc(restorable, e.wouldCutBack) {
-		o.runRefused(string(open), command...)
-	}
 	switch {
+	case slices.ContainsFunc(restorable, e.wouldCutBack):
+		o.runRefused("it would delete items back to a moment with no receipt", command...)
+		o.run(append(command, "--others", "delete")...)
 	case slices.ContainsFunc(restorable, e.mayBePartial):
 		o.runOrConfirm("--others delete", command...)
 	case len(restorable) > 0:
@@ -114,17 +114,22 @@ func (o *operator) goBack() bool {
 	for _, r := range restorable {
 		r.tables = e.releases[r.name].tables.clone()
 		r.noteImport()
-		if r.receipts = e.releases[r.name].receipts; r.receipts == unvouched && len(r.tables[items]) > 0 {
-			r.receipts = whole
-		}
+		r.receipts = r.receiptsAfterImport(e.releases[r.name])
 	}
 	return true
 }
 
-// wouldCutBack reports whether the export was made while a release was open, and lacks some of its items.
-func (e export) wouldCutBack(r *release) bool {
-	then := e.releases[r.name]
-	return then.receipts == open && then.tables.lacksRowsOf(tables{items: r.tables[items]})
+// receiptsAfterImport says what an export of then leaves of r's receipts. With no items it gives them no first receipt, and takes none away.
+func (r *release) receiptsAfterImport(then *release) wholeness {
+	switch {
+	case then.receipts == open || then.receipts == unsure:
+		return then.receipts
+	case len(then.tables[items]) > 0 || r.receipts == whole || r.dropped.IsZero():
+		return whole
+	case r.receipts == unvouched:
+		return unvouched
+	}
+	return unsure // a load since the drop may or may not have given a receipt
 }
 
 // importOf returns the command that imports only some releases of an export.

@@ -142,7 +142,13 @@ func (s snapshot) differs(r *release) bool {
 // mayBePartial reports whether Freshet cannot tell that the snapshot has all of a release, so that it may ask before it deletes the rest.
 func (s snapshot) mayBePartial(r *release) bool {
 	then := s.releases[r.name]
-	return (r.stage == loading || r.filled.After(s.at) || then.receipts != whole) && then.tables.lacksRowsOf(r.tables)
+	return (r.stage == loading || r.filled.After(s.at) || then.receipts == open || then.receipts == unsure) && then.tables.lacksRowsOf(r.tables)
+}
+
+// wouldCutBack reports whether going back would delete items, to a moment at which they surely had no receipt. That must be refused at first.
+func (s snapshot) wouldCutBack(r *release) bool {
+	then := s.releases[r.name]
+	return (then.receipts == open || then.receipts == unvouched) && then.tables.lacksRowsOf(tables{items: r.tables[items]})
 }
 
 // drawRows returns new values for about half of a table's ids, or for its dense layer.
