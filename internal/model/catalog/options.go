@@ -1,12 +1,13 @@
 package catalog
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 )
 
-// A receipt's options describe the table's rows, so they go back with those in a rollback.
+// A receipt's options describe the table's rows, so they go back with those in a rollback, and go with them into an export.
 
 // mostFormerOptions bounds how many changes of its options a receipt remembers. Before those, it had none.
 const mostFormerOptions = 4
@@ -16,17 +17,37 @@ const mostFormerOptions = 4
 type formerOptions string
 
 // notingOptions remembers the options that a receipt had until a point, if it has others now.
+// Rankers would score the rows from before that point by the new options, so the table must not be served without it.
 func (r Receipt) notingOptions(former string, until Point) Receipt {
 	if r.Options == former || len(until.Versions) == 0 {
 		return r
 	}
 	changes := append(strings.Fields(string(r.Former)), strconv.FormatInt(until.Versions[0].Time().UnixMicro(), 10)+":"+former)
+	if last := lastOptions(changes); r.Options != "" && last != "" && last != r.Options {
+		r.Needed = until.ID
+	}
 	if len(changes) > mostFormerOptions+1 {
 		changes = changes[1:]
 		forgottenUntil, _, _ := strings.Cut(changes[0], ":")
 		changes[0] = forgottenUntil + ":"
 	}
 	r.Former = formerOptions(strings.Join(changes, " "))
+	return r
+}
+
+// lastOptions passes over the times with none, as after the import of a checkpoint.
+func lastOptions(changes []string) string {
+	for _, change := range slices.Backward(changes) {
+		if _, options, _ := strings.Cut(change, ":"); options != "" {
+			return options
+		}
+	}
+	return ""
+}
+
+// WithOptionsAt returns the receipt with the options that it had at a moment.
+func (r Receipt) WithOptionsAt(moment time.Time) Receipt {
+	r.Options = r.optionsAt(moment)
 	return r
 }
 
@@ -45,9 +66,7 @@ func (e Edit) RestoreOptions(tables []string, to time.Time, point Point) {
 	for _, name := range tables {
 		table := e.draft.Tables[name]
 		if receipt, recorded := e.draft.Receipts.Tables[table]; recorded {
-			former := receipt.Options
-			receipt.Options = receipt.optionsAt(to)
-			e.draft.Receipts.put(table, receipt.notingOptions(former, point))
+			e.draft.Receipts.put(table, receipt.WithOptionsAt(to).notingOptions(receipt.Options, point))
 		}
 	}
 }

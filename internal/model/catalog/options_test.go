@@ -20,3 +20,37 @@ func TestAReceiptKnowsItsLastOptionsAndGuessesNoEarlierOnes(t *testing.T) {
 		}
 	}
 }
+
+// A restored origin gets the last receipt back from the regions, also where its rows are from before that.
+func TestATableNeedsTheLoadThatGaveItOtherOptions(t *testing.T) {
+	l := withOnlyBase(t)
+	needsLastLoad := func() bool {
+		receipt := l.ReceiptOf(l.Tables["items"])
+		return receipt.Needed == receipt.Last
+	}
+	l.run(Load{Kind: Import, Writer: "import"}, "items", Replaced)
+	var moments []time.Time
+	for _, step := range []struct {
+		options  string
+		isNeeded bool
+	}{{"sum", false}, {"sum", false}, {"mean", true}, {"", false}, {"mean", false}, {"", false}, {"max", true}} {
+		load := l.begin(Load{Kind: Import, Writer: "import"}, "items")
+		end := row.Version(100 * l.Revision)
+		l.edit(func(e Edit) error {
+			e.FinishLoad(load, map[string]Ending{"items": {Outcome: Replaced, Options: []byte(step.options)}}, pointAt(end))
+			return nil
+		})
+		if moments = append(moments, end.Time()); needsLastLoad() != step.isNeeded {
+			t.Errorf("load %d, with options %q: needed is %t", len(moments), step.options, !step.isNeeded)
+		}
+	}
+	l.edit(func(e Edit) error {
+		end := row.Version(100 * (l.Revision + 1))
+		finishRollback(e, "base", end)
+		e.RestoreOptions([]string{"items"}, moments[4], pointAt(end))
+		return nil
+	})
+	if !needsLastLoad() {
+		t.Error("a rollback to other options is not needed")
+	}
+}

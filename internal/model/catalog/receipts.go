@@ -54,7 +54,7 @@ type Receipt struct {
 	Issued bool `json:",omitzero"`
 	// First is the point that a host must have reached before it answers. Last is the end of the last load.
 	// Needed is the last point without which the table must not be served at all: that of its first load, of a completion,
-	// or of a load that a switch may have waited for. Each is zero if there is none.
+	// of a load that a switch may have waited for, or of one that gave it other options. Each is zero if there is none.
 	First  PointID `json:",omitzero"`
 	Needed PointID `json:",omitzero"`
 	Last   PointID `json:",omitzero"`

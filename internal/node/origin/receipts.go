@@ -146,7 +146,7 @@ func (s *releaseService) ListReceipts(ctx context.Context, request *freshetv1.Li
 		table := known.Tables[catalog.Recorded(name)]
 		receipt, state := known.ReceiptOf(table), known.TableState(table)
 		if request.At != nil {
-			state = l.TableStateAt(table, request.At.AsTime())
+			receipt, state = receipt.WithOptionsAt(request.At.AsTime()), l.TableStateAt(table, request.At.AsTime())
 		}
 		described := &freshetv1.Receipt{
 			State: freshetv1.Receipt_State(state), Revision: receipt.Revision, Imported: receipt.Imported, Options: receipt.DecodedOptions(),

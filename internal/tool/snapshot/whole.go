@@ -86,11 +86,14 @@ func (e Export) isOfAnotherReceipt(piece Piece) bool {
 func (e Export) describeWholeness(piece *Piece, s slice) {
 	if folders, isSalvage := e.Origin.(salvagedSource); isSalvage {
 		piece.Release = salvagedState(folders.Catalog(), s, piece.First)
+		table, _ := folders.Catalog().Table(s.table.Name)
+		piece.Options = folders.Catalog().ReceiptOf(table).Options
 		return
 	}
 	receipt := e.receipts[s.table.Name]
+	piece.Options = base64.StdEncoding.EncodeToString(receipt.GetOptions())
 	if e.At.IsZero() {
-		piece.Receipt, piece.Options = receipt.GetRevision(), base64.StdEncoding.EncodeToString(receipt.GetOptions())
+		piece.Receipt = receipt.GetRevision()
 	}
 	at := slices.IndexFunc(e.completions, func(c *freshetv1.Completion) bool { return c.Release == s.table.Release() })
 	if at < 0 {
