@@ -458,6 +458,8 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 734: [A restore from the middle of a first load succeeded, while hosts refused the table](734-restore-of-a-part-succeeds.md)
 - 735: [A salvage of a term's other future can prove a receipt](735-other-future-proves-a-receipt.md) (open)
 - 740: [A checkpoint that is short of room hides a loss within one second](740-short-checkpoint-hides-a-loss.md) (open)
+- 787: [An export of a moment, and a salvage, left a table's options out](787-export-of-a-moment-drops-options.md)
+- 788: [A rescue served a backup's rows under a lost model's options](788-lost-options-on-a-backups-rows.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
