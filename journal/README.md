@@ -198,6 +198,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Half a checksum, and a frozen clock](half-checksums-and-frozen-clocks.md)
 - [A node that was frozen with its clock](frozen-clocks.md)
 - [Marks are dated by each receiver's clock](marks-by-the-receivers-clock.md)
+- [A caller's clock ages the proofs from before its jump](proofs-by-the-callers-clock.md)
 - [One try at breaking restarts, expiries, budgets, frozen clocks and rates](tries-against-restarts-clocks-and-budgets.md)
 - [Two suspected bugs that break no promise](leads-in-clients-and-tools.md)
 - [Flipping bits at random](random-flips.md)

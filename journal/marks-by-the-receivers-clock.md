@@ -34,9 +34,9 @@ It now tells all of that time (`other_lost_us`), which cannot go round a ring, b
 - An origin node still holds its marks back on a new connection until its members have answered. We meant to delete that, but it alone guards a region that was frozen with that node.
 - A node that serves may be frozen with the origin and with every sender between them. A caller's wall clock then shows a jump, and the origin's next mark passes it for a step.
   To believe the caller would refuse every ranker with a wrong clock for as long as a backlog lasts, on each new connection. To believe a host would let a stolen one stop its region.
-  `TestANodeThatWasFrozenWithTheOriginAndAllItsSendersServesNoOldRows` is expected to fail. We had expected that case to pass, and it did only for the hosts.
+  `TestANodeThatWasFrozenWithTheOriginAndAllItsSendersServesNoOldRows` was expected to fail. We had expected that case to pass, and it did only for the hosts.
   A model that checked this found it to be a choice, and no proof. A new caller's right clock does look just like one that is fast, but refusing both would be safe.
-  And a caller that ran on has a boot clock, which no step moves. It could carry the node's last reading forward, as a publisher does for its expiry, and show the loss to the node for its own answers alone. That is not built.
+  And a caller that ran on has a boot clock, which no step moves. It could carry the node's last reading forward, as a publisher does for its expiry, and show the loss to the node for its own answers alone. That is not built: [the node now refuses both](proofs-by-the-callers-clock.md).
 - An expiry is on the leader's boot clock, so it does not pass while all members are frozen. No receiver's clock is in that path.
 
 ## Cost

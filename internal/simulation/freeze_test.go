@@ -19,7 +19,8 @@ func (w *world) lookupClock(n *node) time.Duration {
 		return w.clock(n)
 	}
 	jumpOf := func(caller *freeze.Clock) time.Duration {
-		return n.replica.Freezes().ForCaller(caller, w.clock(n), w.wall()).By
+		freezes, reading := n.replica.Freezes(), w.wall()+n.callersError
+		return max(freezes.ForCaller(caller, w.clock(n), reading).By, freezes.Doubt(caller, w.clock(n), reading).By)
 	}
 	return w.clock(n) + min(jumpOf(new(freeze.Clock)), jumpOf(n.caller))
 }

@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/freeze"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
@@ -45,10 +47,12 @@ type wholeFreeze struct {
 	alsoFrozen []string
 	// restarted start again just after the thaw. The wall clocks of those that were frozen are still behind.
 	restarted []string
-	// setRight has NTP step the origin's wall clocks at the thaw.
+	// setRight has NTP step the wall clocks of the frozen nodes at the thaw.
 	setRight bool
 	// onlyHostsServe says that no caller asks a relay.
 	onlyHostsServe bool
+	// callersFrozen says that the callers stopped too, and that nothing sets their clocks right.
+	callersFrozen bool
 }
 
 func (f wholeFreeze) play(w *world) {
@@ -64,6 +68,11 @@ func (f wholeFreeze) play(w *world) {
 	if f.setRight {
 		for _, n := range frozen {
 			n.wallError = 0
+		}
+	}
+	if f.callersFrozen {
+		for _, n := range frozen {
+			n.callersError = n.wallError
 		}
 	}
 	for _, name := range f.restarted {
@@ -108,12 +117,52 @@ func TestAnOriginThatWasFrozenAsAWholeVouchesForNoOldRows(t *testing.T) {
 	}
 }
 
-// No clock that the relay can trust has run on. It sees just what it would if its callers' wall clocks had been stepped.
+// No node's clock has run on, and the origin's next mark looks like any other. Only the callers' wall clocks show the freeze.
 func TestANodeThatWasFrozenWithTheOriginAndAllItsSendersServesNoOldRows(t *testing.T) {
+	relays, all := []string{"east-relay-0", "east-relay-1"}, []string{"east-relay-0", "east-relay-1", "east-host-0"}
+	for name, each := range map[string]wholeFreeze{
+		"the relays":                      {alsoFrozen: relays},
+		"a host too":                      {alsoFrozen: all},
+		"the same, and NTP sets them":     {alsoFrozen: all, setRight: true},
+		"the same, and a relay restarts":  {alsoFrozen: all, restarted: relays[:1]},
+		"the same, and the host restarts": {alsoFrozen: all, restarted: all[2:]},
+	} {
+		t.Run(name, func(t *testing.T) { eachWithWallClocks(t, each.play) })
+	}
+}
+
+// Every clock that the relays can read has stopped, so all that they hear is as if there had been no freeze.
+func TestANodeThatWasFrozenWithItsCallersTooServesNoOldRows(t *testing.T) {
 	if knownbug.StillFails(t, "stale") {
 		return
 	}
-	eachWithWallClocks(t, wholeFreeze{alsoFrozen: []string{"east-relay-0", "east-relay-1"}}.play)
+	eachWithWallClocks(t, wholeFreeze{alsoFrozen: []string{"east-relay-0", "east-relay-1"}, callersFrozen: true}.play)
+}
+
+// The region is behind, so a doubt would last. Neither its own clocks nor the origin's can raise one alone.
+// A host knows the origin's clock only to within a round trip, so it may doubt by that much.
+func TestANewCallerWhoseClockIsRightIsNotDoubted(t *testing.T) {
+	for name, roles := range map[string][]replica.Role{"the origin's": {replica.Origin}, "the region's": {replica.Relay, replica.Host}} {
+		for _, wrongBy := range []time.Duration{0, -time.Hour, time.Hour} {
+			t.Run(fmt.Sprintf("%s clocks are off by %v", name, wrongBy), func(t *testing.T) {
+				eachWithWallClocks(t, func(w *world) {
+					for _, n := range w.withRole(roles...) {
+						n.wallError = wrongBy
+					}
+					w.run(target)
+					w.rate = min(w.rate, 4000)
+					w.publish(w.rows)
+					w.run(target, func() {
+						for _, n := range w.withRole(replica.Host) {
+							if doubt := n.replica.Freezes().Doubt(new(freeze.Clock), w.clock(n), w.wall()); doubt.By > time.Second {
+								w.fatalf("%s doubts its proofs by %v", n.Name, doubt.By)
+							}
+						}
+					})
+				})
+			})
+		}
+	}
 }
 
 // Two members wake together, and the third is out of reach. To the two, that looks just like its death.

@@ -1,6 +1,6 @@
 # An origin node that is frozen with its clock breaks the bound
 
-**Fixed in part.** The last section names what is left. Found by a model that read the journal and the documents. A simulation showed the stale rows. No real machine was frozen, before or after.
+**Fixed in part:** wherever a receiver's or a caller's clock has run on. The last section names what is left. Found by a model that read the journal and the documents. A simulation showed the stale rows. No real machine was frozen, before or after.
 
 **Cause.** The node's boot clock dates every mark and expiry, and nothing checked it.
 
@@ -38,6 +38,14 @@ Taking every new process whose boot clock is ahead for a freeze was considered: 
 
 **Cause.** The member that ran on may be out of reach for those 2 s, or all may have been frozen. By members' clocks no fix can exist: two that woke together see just what they would if the third had died.
 
-**Fix.** Every sender [dates its marks by each receiver's clock](../marks-by-the-receivers-clock.md), for that receiver alone. That page also has what is left: a node that was frozen with the origin and all its senders, and expiries.
+**Fix.** Every sender [dates its marks by each receiver's clock](../marks-by-the-receivers-clock.md), for that receiver alone. Expiries still stand still while all members are frozen.
 
 **Tests.** `TestAnOriginThatWasFrozenAsAWholeVouchesForNoOldRows` failed in all eight of its cases. `TestAFreezeOfTwoMembersIsSeenThoughTheThirdIsOutOfReach` asked `freeze.Members` for what it cannot know. It now plays the same fault in the simulation, and checks what the regions serve.
+
+## No node that ran on
+
+**Cause.** A serving node was frozen with the origin and all its senders. Its caller's wall clock showed a jump, and the origin's next mark passed that for a step.
+
+**Fix.** [What a caller's clock has gained counts against every older proof.](../proofs-by-the-callers-clock.md) That page has what is left: a freeze that takes in the caller too.
+
+**Tests.** `TestANodeThatWasFrozenWithTheOriginAndAllItsSendersServesNoOldRows` and `TestNoNewMarkVouchesForAProofFromBeforeACallersClockJumped`. `TestANodeThatWasFrozenWithItsCallersTooServesNoOldRows` is expected to fail.

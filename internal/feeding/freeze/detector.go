@@ -16,7 +16,8 @@
 // Marks come about twice a second anyway, so a suspicion causes no traffic. The jump of a caller's clock counts only in the answers to that caller.
 //
 // A node may also be frozen together with all its senders, or have none, as on the origin. So a sender dates its marks
-// by each receiver's clock too, for that receiver alone (receivers.go).
+// by each receiver's clock too, for that receiver alone (receivers.go). If that receiver was frozen too, only a
+// caller's clock is left. So what that has gained also counts against every older proof, whatever marks have come since (doubt.go).
 //
 // journal/frozen-clocks.md has the other designs, and what this one leaves open.
 package freeze
@@ -78,6 +79,9 @@ type Detector struct {
 	oldestProof duration
 	// usualOffset is the offset of a wall clock that is right; see Clock. It is the median of the node's own and its senders'.
 	usualOffset duration
+	// clusterBaseline is that of the cluster's wall clocks. clusterGain is what they had gained at the last tick, since clusterGainAt.
+	clusterBaseline            baseline
+	clusterGain, clusterGainAt duration
 	// ownJump is what the node's wall clock showed at the last tick, and senderJump what a sender's shows; see senders.go.
 	ownJump, senderJump duration
 	// steppedJump is the largest step that the wall clock of a running relay showed at the last tick.
@@ -138,6 +142,7 @@ func (d *Detector) tick(now time.Duration) {
 	d.ownJump.store(jump.By)
 	d.usualOffset.store(d.medianOffset(now))
 	d.chooseLead(now)
+	d.followCluster(now)
 
 	stepped := d.largestStep(now)
 	d.steppedJump.store(stepped.By)

@@ -25,6 +25,8 @@ type Clock struct {
 	accepted duration
 	// steady says that the clock has been read, and has no jump pending.
 	steady atomic.Bool
+	// baseline is for Detector.Doubt.
+	baseline baseline
 
 	mu   sync.Mutex
 	read bool

@@ -1,6 +1,7 @@
 package serving
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -94,4 +95,17 @@ func (s *Shard) SortByJump(now time.Duration, model partition.Model, partitions 
 		}
 	}
 	return fresh, doubtful
+}
+
+// HasProofUpTo reports whether any of some partitions rests on a mark that was made no later than some time.
+func (s *Shard) HasProofUpTo(until time.Duration, model partition.Model, partitions []partition.ID) bool {
+	return slices.ContainsFunc(partitions, func(p partition.ID) bool {
+		c, err := s.Copy(model, p)
+		if err != nil {
+			return true
+		}
+		c.RLock()
+		defer c.RUnlock()
+		return c.AsOf() <= until
+	})
 }

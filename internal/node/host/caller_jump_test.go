@@ -2,6 +2,7 @@ package host
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,4 +62,52 @@ func TestAJumpOfTheCallersClockCostsOnlyThePartitionsNearTheBound(t *testing.T) 
 		t.Errorf("a jump of %v gave %v, with %v", jump, err, details)
 	}
 	r.check(lookUp(fresher, jump))
+}
+
+// New marks come, but partition 0 rests on an old one. That is what a host sees when it was frozen for an hour with the origin and its relays.
+func TestNoNewMarkVouchesForAProofFromBeforeACallersClockJumped(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t)
+	r.publish(items, model(100, 1))
+	options := r.hostOptions(whole)
+	host, _ := r.startHost(options)
+	r.await(r.holds(host, "items", model(100, 1)))
+	var behind, level []uint64
+	for id := range uint64(100) {
+		if partition.Of(items.Key(id), partitions) == 0 {
+			behind = append(behind, id)
+		} else {
+			level = append(level, id)
+		}
+	}
+	connect := func() func(ids []uint64, ahead time.Duration) error {
+		connection, err := grpc.NewClient(options.Listen, grpc.WithTransportCredentials(insecure.NewCredentials()))
+		r.check(err)
+		t.Cleanup(func() { connection.Close() })
+		return func(ids []uint64, ahead time.Duration) error {
+			request := &freshetv1.LookupRequest{Table: "items", Ids: ids, CallerTimeUs: time.Now().Add(ahead).UnixMicro()}
+			_, err := freshetv1.NewLookupServiceClient(connection).Lookup(t.Context(), request)
+			return err
+		}
+	}
+	holdBack := func(unmarked [partitions]bool) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.unmarked = unmarked
+	}
+	ranOn, isNew, other := connect(), connect(), connect()
+	r.check(ranOn(behind, 0))
+	holdBack([partitions]bool{0: true})
+
+	for name, lookUp := range map[string]func([]uint64, time.Duration) error{"a caller that ran on": ranOn, "a new one": isNew} {
+		r.await(func() error { return lookUp(level, time.Hour) })
+		if err := lookUp(behind, time.Hour); !strings.Contains(status.Convert(err).Message(), "may have been frozen") {
+			t.Errorf("%s got %v for rows that are an hour old by its clock", name, err)
+		}
+	}
+	r.check(other(behind, 0))
+	r.check(other(behind, time.Minute))
+
+	holdBack([partitions]bool{})
+	r.await(func() error { return ranOn(behind, time.Hour) })
 }

@@ -24,7 +24,7 @@ type callClock struct{ jump time.Duration }
 func (c callClock) now() time.Duration { return clock.Now() + c.jump }
 
 // clockFor compares the node's clock with that of a call which has just arrived.
-// If a jump alone would make the node refuse the call, it first waits for the next mark from the origin.
+// If a jump alone would make the node refuse the call, it first waits a little for a proof from after the jump.
 // The answer depends on the copies of table's model, in the partitions that partitionsRead lists.
 func (s *Service) clockFor(ctx context.Context, arrived time.Duration, callerMicros int64, table string, partitionsRead func(*shardRows) []partition.ID) (callClock, error) {
 	held := s.rows.Load()
@@ -32,33 +32,41 @@ func (s *Service) clockFor(ctx context.Context, arrived time.Duration, callerMic
 		return callClock{}, s.Refuse(s.waiting())
 	}
 	freezes := held.Freezes()
-	jump := freezes.ForCaller(port.CallerClock(ctx), arrived, freeze.Micros(callerMicros))
-	if jump.By == 0 {
+	caller, reading := port.CallerClock(ctx), freeze.Micros(callerMicros)
+	jump, doubt := freezes.ForCaller(caller, arrived, reading), freezes.Doubt(caller, arrived, reading)
+	if jump.By == 0 && doubt.By == 0 {
 		return callClock{}, nil
 	}
-	model := held.ModelOf(table)
-	fresh, doubtful := held.SortByJump(arrived, model, partitionsRead(held), jump.By)
-	if len(doubtful) == 0 {
-		return callClock{jump.By}, nil
-	}
-	for !freezes.Settled(jump) {
+	model, read := held.ModelOf(table), partitionsRead(held)
+	for now := arrived; ; now = clock.Now() {
+		counted := jump
+		if doubt.By > jump.By && held.HasProofUpTo(doubt.SeenAt, model, read) {
+			counted = doubt
+		}
+		fresh, doubtful := held.SortByJump(now, model, read, counted.By)
+		if len(doubtful) == 0 {
+			if now != arrived {
+				admission.From(ctx).Requeue()
+			}
+			return callClock{counted.By}, nil
+		}
 		// A node that is cut off expects no mark. Waiting would use up the time in which the caller can ask again for the fresh partitions.
-		now := clock.Now()
 		cutOff := freezes.CheckedAt() < now-freeze.ProofTimeout
-		givesUp := jump.Overdue(now) || cutOff && len(fresh) > 0
+		givesUp := counted.Overdue(now) || cutOff && len(fresh) > 0
 		if givesUp || !clock.Sleep(ctx, pollForMarkEvery) {
-			return callClock{}, s.refuseForJump(held, model.Copy(doubtful[0]), jump.By)
+			return callClock{}, s.refuseForJump(held, model.Copy(doubtful[0]), counted.By)
+		}
+		if freezes.Settled(jump) {
+			jump = freeze.Jump{}
 		}
 	}
-	admission.From(ctx).Requeue()
-	return callClock{}, nil
 }
 
 // refuseForJump names the partitions that are fresh by either clock, so that the caller asks again for those.
 func (s *Service) refuseForJump(held *shardRows, doubtful partition.CopyID, jump time.Duration) error {
 	detail := &freshetv1.NotReady{Host: s.name, Partition: uint32(doubtful.Partition)}
 	detail.Reason = fmt.Sprintf("the caller's clock or another has jumped %v ahead, so the host may have been frozen, "+
-		"and it has not heard from the origin since: check the link to the origin, and the machines' clocks", jump.Round(time.Second))
+		"and it has not caught up with the origin since: check the machines' clocks, and the link to the origin", jump.Round(time.Second))
 	fresh, _ := held.SortByJump(clock.Now(), doubtful.Model, held.Partitions(), jump)
 	detail.ReadyPartitions = numbers(fresh)
 	return notReadyError(detail)
