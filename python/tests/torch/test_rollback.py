@@ -8,6 +8,7 @@ import time
 
 import pytest
 import torch
+from safetensors.torch import save_file
 from torch import nn
 
 import freshet.torch
@@ -85,24 +86,21 @@ def test_a_rollback_stops_the_mirror_and_restores_a_tower_and_rows_of_an_earlier
 def test_an_export_of_a_moment_and_a_salvage_have_the_options_of_their_rows(tmp_path):
     tables = [{"name": "videos", "format": "fp32", "dimension": 4}]
 
-    def train(mode, weight):
-        bag = nn.EmbeddingBag.from_pretrained(torch.full((8, 4), weight), mode=mode)
-        freshet.torch.attach(publisher, [], {"videos": bag}, other_run="replace").close()
-
     def run(cluster, *arguments):
         subprocess.run(["freshet", *arguments, "--config", cluster.config], check=True)
 
-    def imported_mode(cluster, folder):
-        run(cluster, "import", folder)
+    def imported_mode(cluster, path):
+        run(cluster, "import", path)
         with Publisher(cluster.origin_addresses, "checker") as checker:
             options = checker._origin(lambda: True).list_receipts(["videos"])["videos"].options
         return freshet.torch.record.unpack(options)["mode"] if options else None
 
     with Cluster(tables) as cluster, Publisher(cluster.origin_addresses, "trainer") as publisher:
         reconfigure(cluster, lambda config: config["origin"].update(history="4m"))
-        train("sum", 1.0)
+        freshet.torch.attach(publisher, [], {"videos": nn.EmbeddingBag(8, 4, mode="sum")}).close()
         summing = next_restore_point()
-        train("mean", 2.0)
+        save_file({"videos.weight": torch.ones(8, 4)}, tmp_path / "model.safetensors")
+        assert imported_mode(cluster, tmp_path / "model.safetensors") is None
         run(cluster, "export", tmp_path / "moment", "--at", summing)
         assert imported_mode(cluster, tmp_path / "moment") == "sum"
         for origin in cluster.origins:
