@@ -40,3 +40,10 @@ A `Ranker` checks its towers' bound as a call begins, so that wait can take a ca
 The change to `lab/traffic/rollback.go` was taken back, since it was looser. So the lab is as strict as before, and reports false `published` violations if a resume comes between a rollback and its reading of the versions. Reading those with `List` is the fix, and is not built. `chaos` has no passing run on this code.
 
 The audit's `together` was played again after its sweeps began to send a revision, and held on seeds 710710 and 710711. After the fixes of 700 and 703, `replace` and `restore-host` held on seed 231795, and `restore`, `restore-host`, `override` and `override-merge` on 710710.
+
+The audit now refuses both plants. Each resume since an acknowledged write adds at most one era to it. And once all answers are known, a version that only a resume explains must still be the row's first of its era.
+`TestALossOrAStepBackwardIsCaughtAfterAResume` has three more plants, which passed the checker before. A write with no answer may still be shown under any version, as it always could.
+
+`audit/lifecycle` no longer leaves it open whether going back to a dropped table with no receipt asks. It must be refused if it would delete items, and otherwise succeed as for a whole table.
+The import of an empty table leaves a receipt that the table had, and gives none. Only if a table has been dropped, and its release is open or unsure at that import, does the model not know which holds.
+It held on the usual seed, and on seeds 1 and 2 of four rounds that had only drops, training, imports, exports, rollbacks and rescues, the second with killed trainers. Those met the new refusal for a rollback, and that for an import.
