@@ -7,8 +7,10 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/lineage"
 )
 
 // These are the flags of an override. Every new one has the first two, and higher bits are ignored. An older entry must be replayed as it was
@@ -51,10 +53,13 @@ func (l *Ledger) override(now time.Duration, body []byte) (uint64, error) {
 	if len(body) != 8 && len(body) != 24 && len(body) != 32 && len(body) != 40 {
 		return 0, entry.ErrMalformed
 	}
+	if err := lineage.ForEntry.CheckRoom(l.version); err != nil {
+		return 0, err
+	}
 	wall, era := time.Unix(0, int64(binary.LittleEndian.Uint64(body))), l.version.Era()
 	if len(body) >= 24 {
 		l.keepHistory(l.history, binary.LittleEndian.Uint64(body[8:]))
-		era = max(era, min(binary.LittleEndian.Uint64(body[16:]), era+maxLostEras))
+		era = max(era, min(binary.LittleEndian.Uint64(body[16:]), era+maxLostEras, row.LastEra-1))
 	}
 	if len(body) == 40 {
 		l.keepHistory(l.history.Rename(binary.LittleEndian.Uint64(body[32:]), TermID(xxh3.Hash(body), false)), l.nextTerm)

@@ -7,6 +7,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/lineage"
 	"github.com/larkfeed/freshet/internal/publishing/undo"
 )
 
@@ -20,6 +21,9 @@ func ResumeEntry(wall time.Time, id uint64) []byte {
 func (l *Ledger) resume(now time.Duration, body []byte) (uint64, error) {
 	if len(body) != 16 {
 		return 0, entry.ErrMalformed
+	}
+	if err := lineage.ForEntry.CheckRoom(l.version); err != nil {
+		return 0, err
 	}
 	version := l.version.Resumed(time.Unix(int64(binary.LittleEndian.Uint64(body)), 0))
 	// A publish that left an older row alone would be answered with a version that no host shows any more.

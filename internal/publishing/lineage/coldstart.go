@@ -10,7 +10,6 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
-	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 // A cold start is a restart of two or all of a group's members together. Nothing on their disks can tell
@@ -240,9 +239,6 @@ func (l *Refusals) contradicting() []string {
 	return slices.Sorted(maps.Keys(names))
 }
 
-// lastEraOfResumes leaves the last eras to overrides, without which a group might never go on.
-const lastEraOfResumes = row.LastEra - 100
-
 // ErrNotLeading is MayResume's answer while a member does not lead, or is still hearing the relays that are in reach.
 var ErrNotLeading = errors.New("this member does not lead its group yet")
 
@@ -260,9 +256,8 @@ func (l *Refusals) MayResume() (without []string, _ error) {
 	if ahead := l.contradicting(); len(ahead) > 0 {
 		return nil, fmt.Errorf("the origin is not on its newest disks. %v", Wait{Ahead: ahead})
 	}
-	if l.past.position.Highest.Era() >= lastEraOfResumes {
-		return nil, errors.New("its versions have no room for another resume: run `freshet override --accept-data-loss`, " +
-			"and then move to a new cluster with `freshet export` and `freshet import`")
+	if err := ForResume.CheckRoom(l.past.position.Highest); err != nil {
+		return nil, err
 	}
 	return l.start.wait.Relays(), nil
 }
