@@ -818,7 +818,9 @@ type FindTermResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"fixed64,1,opt,name=term,proto3" json:"term,omitempty"`
 	// The version of the group's last override, or zero.
-	Override      uint64 `protobuf:"fixed64,2,opt,name=override,proto3" json:"override,omitempty"`
+	Override uint64 `protobuf:"fixed64,2,opt,name=override,proto3" json:"override,omitempty"`
+	// Tells this version from one that rolled-back machines issue again in the same term. It is zero if unknown.
+	Tag           uint32 `protobuf:"fixed32,3,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,16 +869,24 @@ func (x *FindTermResponse) GetOverride() uint64 {
 	return 0
 }
 
+func (x *FindTermResponse) GetTag() uint32 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
 type RecordRescueRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// The tables of which the group may lack the last load's rows, and those of which it may lack rows that hosts must have.
 	Broken     []string `protobuf:"bytes,2,rep,name=broken,proto3" json:"broken,omitempty"`
 	Unservable []string `protobuf:"bytes,3,rep,name=unservable,proto3" json:"unservable,omitempty"`
-	// The receipts' points that only a salvage proves. From now on this version of the group, under this term, proves them too.
+	// The receipts' points that only a salvage proves. From now on this version of the group, under this term and tag, proves them too.
 	Salvaged      []uint64 `protobuf:"fixed64,4,rep,packed,name=salvaged,proto3" json:"salvaged,omitempty"`
 	Version       uint64   `protobuf:"fixed64,5,opt,name=version,proto3" json:"version,omitempty"`
 	Term          uint64   `protobuf:"fixed64,6,opt,name=term,proto3" json:"term,omitempty"`
+	Tag           uint32   `protobuf:"fixed32,7,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,6 +959,13 @@ func (x *RecordRescueRequest) GetVersion() uint64 {
 func (x *RecordRescueRequest) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *RecordRescueRequest) GetTag() uint32 {
+	if x != nil {
+		return x.Tag
 	}
 	return 0
 }
@@ -1569,10 +1586,11 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\vSTATE_WHOLE\x10\x03\"A\n" +
 	"\x0fFindTermRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x06R\aversion\"B\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\"T\n" +
 	"\x10FindTermResponse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x1a\n" +
-	"\boverride\x18\x02 \x01(\x06R\boverride\"\xad\x01\n" +
+	"\boverride\x18\x02 \x01(\x06R\boverride\x12\x10\n" +
+	"\x03tag\x18\x03 \x01(\aR\x03tag\"\xbf\x01\n" +
 	"\x13RecordRescueRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06broken\x18\x02 \x03(\tR\x06broken\x12\x1e\n" +
@@ -1581,7 +1599,8 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"unservable\x12\x1a\n" +
 	"\bsalvaged\x18\x04 \x03(\x06R\bsalvaged\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x06R\aversion\x12\x12\n" +
-	"\x04term\x18\x06 \x01(\x06R\x04term\"\x16\n" +
+	"\x04term\x18\x06 \x01(\x06R\x04term\x12\x10\n" +
+	"\x03tag\x18\a \x01(\aR\x03tag\"\x16\n" +
 	"\x14RecordRescueResponse\"B\n" +
 	"\x16CompleteReleaseRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +

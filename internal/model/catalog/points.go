@@ -25,21 +25,25 @@ type Point struct {
 	// same versions again, but never under the same terms. A point from before there were receipts has no terms.
 	Versions []row.Version
 	Terms    []uint64 `json:",omitempty"`
+	// Tags has the tag of each version, which tells two futures of its term apart; see package lineage.
+	Tags []uint32 `json:",omitempty"`
 	// Salvaged has, for each group that has lost the point and got its rows back from a salvage, a moment after that rescue.
 	Salvaged map[int]Moment `json:",omitempty"`
 }
 
-// Moment is one group's part of a point. Its term is zero if that is not known.
+// Moment is one group's part of a point. Its term and its tag are each zero if unknown.
 type Moment struct {
 	Version row.Version
 	Term    uint64
+	Tag     uint32 `json:",omitzero"`
 }
 
-// NewPoint takes a version of each group, and the terms that issued them.
-func NewPoint(versions []row.Version, terms []uint64) Point {
-	words, _ := binary.Append(nil, binary.LittleEndian, versions) // both have a fixed size
+// NewPoint takes a version of each group, the terms that issued them, and their tags.
+func NewPoint(versions []row.Version, terms []uint64, tags ...uint32) Point {
+	words, _ := binary.Append(nil, binary.LittleEndian, versions) // all have a fixed size
 	words, _ = binary.Append(words, binary.LittleEndian, terms)
-	return Point{ID: PointID(xxh3.Hash(words) | 1), Versions: versions, Terms: terms}
+	words, _ = binary.Append(words, binary.LittleEndian, tags)
+	return Point{ID: PointID(xxh3.Hash(words) | 1), Versions: versions, Terms: terms, Tags: tags}
 }
 
 // MomentsOf lists those of a group that each prove the point. It is empty for the zero Point.
@@ -48,6 +52,9 @@ func (p Point) MomentsOf(group int) (moments []Moment) {
 		moments = append(moments, Moment{Version: p.Versions[group]})
 		if group < len(p.Terms) {
 			moments[0].Term = p.Terms[group]
+		}
+		if group < len(p.Tags) {
+			moments[0].Tag = p.Tags[group]
 		}
 	}
 	if later, salvaged := p.Salvaged[group]; salvaged {

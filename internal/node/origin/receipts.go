@@ -74,16 +74,17 @@ func parseLoadStep(request *freshetv1.RecordLoadRequest) (*loadStep, error) {
 // takePoint returns one that follows all that any group has acknowledged.
 func (s *releaseService) takePoint(ctx context.Context) (catalog.Point, error) {
 	versions, terms := make([]row.Version, s.origin.shape.Groups), make([]uint64, s.origin.shape.Groups)
+	tags := make([]uint32, len(versions))
 	calls, ctx := errgroup.WithContext(ctx)
 	for number := range versions {
 		calls.Go(func() error {
 			moment, err := s.origin.takeMoment(ctx, number)
-			versions[number], terms[number] = moment.Version, moment.Term
+			versions[number], terms[number], tags[number] = moment.Version, moment.Term, moment.Tag
 			return err
 		})
 	}
 	err := calls.Wait()
-	return catalog.NewPoint(versions, terms), asStatus(err)
+	return catalog.NewPoint(versions, terms, tags...), asStatus(err)
 }
 
 func (o *origin) takeMoment(ctx context.Context, number int) (catalog.Moment, error) {
@@ -92,7 +93,7 @@ func (o *origin) takeMoment(ctx context.Context, number int) (catalog.Moment, er
 		return catalog.Moment{}, err
 	}
 	found, err := leader.AskReleases(ctx, o.leaders, number, freshetv1.ReleaseServiceClient.FindTerm, &freshetv1.FindTermRequest{Group: uint32(number), Version: taken.Version})
-	return catalog.Moment{Version: row.Version(taken.Version), Term: found.GetTerm()}, err
+	return catalog.Moment{Version: row.Version(taken.Version), Term: found.GetTerm(), Tag: found.GetTag()}, err
 }
 
 // sumOverrides returns a number that changes whenever any group is overridden.
@@ -116,7 +117,8 @@ func (s *releaseService) FindTerm(ctx context.Context, request *freshetv1.FindTe
 	if err != nil {
 		return nil, err
 	}
-	return &freshetv1.FindTermResponse{Term: l.TermOf(row.Version(request.Version)), Override: uint64(l.Refusals().History().Restamped)}, nil
+	version := row.Version(request.Version)
+	return &freshetv1.FindTermResponse{Term: l.TermOf(version), Tag: l.Refusals().VersionTag(version), Override: uint64(l.Refusals().History().Restamped)}, nil
 }
 
 // confirmedLedger returns a group's, once it has applied all that was acknowledged before the call.

@@ -63,6 +63,10 @@ func (o *origin) judgeReceipts(number int, force bool) (*freshetv1.RecordRescueR
 			rescue.Broken = append(rescue.Broken, name)
 		case force, known.StateOfTable(name) == catalog.Loading, needed == ledger.PartlySalvaged && len(known.LiveIn(release)) == 0:
 			rescue.Unservable = append(rescue.Unservable, name)
+		case needed == ledger.InDoubt:
+			return nil, refusal("release %s is complete, but nothing proves that the origin has all rows of table %s, since its machines may have been "+
+				"rolled back while they ran: salvage every region, and add --force, so that its lookups fail until you have filled it again, "+
+				"or have run `freshet release complete %s --force`", release, name, release)
 		default:
 			return nil, refusal("release %s is complete, but the origin has no rows of table %s, or not all: import a salvage that has them, "+
 				"or add --force, so that its lookups fail until you have filled it again", release, name)
@@ -83,7 +87,7 @@ func (o *origin) settleReceipts(ctx context.Context, number int, force bool) err
 	}
 	now, err := o.takeMoment(ctx, number)
 	if err == nil {
-		rescue.Version, rescue.Term = uint64(now.Version), now.Term
+		rescue.Version, rescue.Term, rescue.Tag = uint64(now.Version), now.Term, now.Tag
 		_, err = leader.AskReleases(ctx, o.leaders, 0, freshetv1.ReleaseServiceClient.RecordRescue, rescue)
 	}
 	return asStatus(err)
@@ -93,7 +97,7 @@ func (o *origin) settleReceipts(ctx context.Context, number int, force bool) err
 func (s *releaseService) RecordRescue(ctx context.Context, request *freshetv1.RecordRescueRequest) (*freshetv1.RecordRescueResponse, error) {
 	rescue := catalog.Rescue{
 		Group: int(request.Group), Broken: request.Broken, Unservable: request.Unservable,
-		Now: catalog.Moment{Version: row.Version(request.Version), Term: request.Term},
+		Now: catalog.Moment{Version: row.Version(request.Version), Term: request.Term, Tag: request.Tag},
 	}
 	for _, id := range request.Salvaged {
 		rescue.Salvaged = append(rescue.Salvaged, catalog.PointID(id))

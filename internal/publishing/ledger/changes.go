@@ -1,8 +1,8 @@
 package ledger
 
 import (
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
-
 	"github.com/larkfeed/freshet/internal/publishing/entry"
 )
 
@@ -25,6 +25,10 @@ type changes struct {
 	// TableStates says when each table was whole; see receipts.go. Trainers is used in group 0 only; see trainers.go.
 	TableStates tableStates            `json:",omitempty"`
 	Trainers    map[row.Table]trainers `json:",omitempty"`
+	// Confirmed has the moments of the catalog's points whose tags were the log's own, and Forked
+	// the ids that overrides have taken from terms with two futures; see proofs.go.
+	Confirmed []catalog.Moment `json:",omitempty"`
+	Forked    []uint64         `json:",omitempty"`
 	// These two are from before there were receipts; see older_imports.go.
 	Fillings         []olderFilling `json:",omitempty"`
 	OlderCompletions row.Version    `json:",omitempty"`

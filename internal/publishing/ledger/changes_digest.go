@@ -23,7 +23,7 @@ func (c changes) afterRoundBegins(last row.Version) changes {
 	return c
 }
 
-// digest covers what clocksDigest leaves out.
+// digest covers what clocksDigest leaves out, but for Confirmed and Forked, in which members differ whose images lacked tags or were older.
 func (c changes) digest() uint64 {
 	if len(c.Trainers) == 0 {
 		c.Trainers = nil // as it is in a member that has loaded an image

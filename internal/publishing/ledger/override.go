@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -62,7 +63,10 @@ func (l *Ledger) override(now time.Duration, body []byte) (uint64, error) {
 		era = max(era, min(binary.LittleEndian.Uint64(body[16:]), era+maxLostEras, row.LastEra-1))
 	}
 	if len(body) == 40 {
-		l.keepHistory(l.history.Rename(binary.LittleEndian.Uint64(body[32:]), TermID(xxh3.Hash(body), false)), l.nextTerm)
+		c, forked := l.changes, binary.LittleEndian.Uint64(body[32:])
+		c.Forked = append(slices.Clone(c.Forked), forked)
+		l.setChanges(c)
+		l.keepHistory(l.history.Rename(forked, TermID(xxh3.Hash(body), false)), l.nextTerm)
 	}
 	var flags uint64
 	if len(body) >= 32 {

@@ -1,7 +1,7 @@
 package ledger
 
 // Every group logs the catalog that opens a table before the load's first row, and the one with its receipt after the last.
-// So each can tell by its own versions when a table was whole, and after an override whether it still has the rows behind a receipt.
+// So each can tell by its own versions when a table was whole.
 
 import (
 	"maps"
@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/catalog"
-	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -60,6 +59,7 @@ func (l *Ledger) followReceipts(proposed *catalog.Catalog) {
 	}
 	c := l.changes.afterOlderCatalog(next, l.version)
 	c.TableStates = c.TableStates.afterCatalog(next, l.version)
+	c.Confirmed = l.confirmedOf(next)
 	if len(c.Trainers) > 0 {
 		c.Trainers = maps.Clone(c.Trainers)
 		maps.DeleteFunc(c.Trainers, func(table row.Table, _ trainers) bool {
@@ -67,66 +67,4 @@ func (l *Ledger) followReceipts(proposed *catalog.Catalog) {
 		})
 	}
 	l.setChanges(c)
-}
-
-// Proof says what shows that a group has a table's rows up to some point.
-type Proof int
-
-const (
-	// Unsalvaged: the log lacks some, and no salvage of the table has been imported.
-	Unsalvaged Proof = iota
-	// PartlySalvaged: the salvages lack some too.
-	PartlySalvaged
-	// BySalvage: an imported salvage had them all.
-	BySalvage
-	// ByLog: the log has them all.
-	ByLog
-)
-
-// Prove holds a point against the group's log and its salvages. The zero Point needs no proof. It may be called at any time.
-func (l *Ledger) Prove(table row.Table, point catalog.Point) Proof {
-	c, own := l.currentChanges(), l.refusals.Position()
-	moments := point.MomentsOf(l.group)
-	isLogged := func(m catalog.Moment) bool {
-		if m.Term == 0 {
-			return m.Version <= c.OlderCompletions
-		}
-		isBeforeAllTerms := len(own.Terms) == history.MaxTerms && m.Version <= own.Terms[0].After
-		return isBeforeAllTerms || hasReached(own, own.Highest, m)
-	}
-	if len(moments) == 0 || slices.ContainsFunc(moments, isLogged) {
-		return ByLog
-	}
-	proof := Unsalvaged
-	for _, salvage := range c.Salvages.Imported {
-		frontier, hasTable := salvage.Frontiers[table]
-		if !hasTable {
-			continue
-		}
-		proof = PartlySalvaged
-		if slices.ContainsFunc(moments, func(m catalog.Moment) bool {
-			if m.Term == 0 { // nothing better is known than that the salvage goes on from the log to beyond the point
-				fork := history.LastShared(salvage.Position, own)
-				return fork != 0 && fork < m.Version && m.Version <= frontier
-			}
-			return hasReached(salvage.Position, frontier, m)
-		}) {
-			return BySalvage
-		}
-	}
-	return proof
-}
-
-// hasReached reports whether a copy that has every change of some history up to a frontier has every change up to a moment.
-// A term issues one run of versions, on top of one past.
-func hasReached(followed history.Position, frontier row.Version, m catalog.Moment) bool {
-	return m.Version <= frontier && followed.TermOf(m.Version).ID == m.Term
-}
-
-// TermOf returns the id of the term that issued a version, or zero if the log has no such version. It may be called at any time.
-func (l *Ledger) TermOf(version row.Version) uint64 {
-	if own := l.refusals.Position(); version <= own.Highest {
-		return own.TermOf(version).ID
-	}
-	return 0
 }

@@ -16,7 +16,7 @@ import (
 
 func (f fixture) takePoint(wall time.Time) catalog.Point {
 	version := f.mustApply(entry.EncodeOpen(wall, entry.Stamp{}))
-	return catalog.NewPoint([]row.Version{version}, []uint64{f.TermOf(version)})
+	return catalog.NewPoint([]row.Version{version}, []uint64{f.TermOf(version)}, f.refusals.VersionTag(version))
 }
 
 // lostPoint was taken by the history that the group has lost.

@@ -62,6 +62,16 @@ func (l *Refusals) Newest() (row.Version, Tag) {
 	return 0, 0
 }
 
+// VersionTag returns the low half of a version's tag, or zero if the log never issued that version, or no longer knows its tag.
+func (l *Refusals) VersionTag(version row.Version) uint32 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if tag, _ := l.past.find(version); l.sound() {
+		return uint32(tag)
+	}
+	return 0
+}
+
 // Contradicts reports whether this log has gone past what another member's Newest returned, and provably by other entries.
 func (l *Refusals) Contradicts(version row.Version, tag Tag) bool {
 	l.mu.Lock()

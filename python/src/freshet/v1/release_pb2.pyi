@@ -162,28 +162,32 @@ class FindTermRequest(_message.Message):
     def __init__(self, group: _Optional[int] = ..., version: _Optional[int] = ...) -> None: ...
 
 class FindTermResponse(_message.Message):
-    __slots__ = ("term", "override")
+    __slots__ = ("term", "override", "tag")
     TERM_FIELD_NUMBER: _ClassVar[int]
     OVERRIDE_FIELD_NUMBER: _ClassVar[int]
+    TAG_FIELD_NUMBER: _ClassVar[int]
     term: int
     override: int
-    def __init__(self, term: _Optional[int] = ..., override: _Optional[int] = ...) -> None: ...
+    tag: int
+    def __init__(self, term: _Optional[int] = ..., override: _Optional[int] = ..., tag: _Optional[int] = ...) -> None: ...
 
 class RecordRescueRequest(_message.Message):
-    __slots__ = ("group", "broken", "unservable", "salvaged", "version", "term")
+    __slots__ = ("group", "broken", "unservable", "salvaged", "version", "term", "tag")
     GROUP_FIELD_NUMBER: _ClassVar[int]
     BROKEN_FIELD_NUMBER: _ClassVar[int]
     UNSERVABLE_FIELD_NUMBER: _ClassVar[int]
     SALVAGED_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     TERM_FIELD_NUMBER: _ClassVar[int]
+    TAG_FIELD_NUMBER: _ClassVar[int]
     group: int
     broken: _containers.RepeatedScalarFieldContainer[str]
     unservable: _containers.RepeatedScalarFieldContainer[str]
     salvaged: _containers.RepeatedScalarFieldContainer[int]
     version: int
     term: int
-    def __init__(self, group: _Optional[int] = ..., broken: _Optional[_Iterable[str]] = ..., unservable: _Optional[_Iterable[str]] = ..., salvaged: _Optional[_Iterable[int]] = ..., version: _Optional[int] = ..., term: _Optional[int] = ...) -> None: ...
+    tag: int
+    def __init__(self, group: _Optional[int] = ..., broken: _Optional[_Iterable[str]] = ..., unservable: _Optional[_Iterable[str]] = ..., salvaged: _Optional[_Iterable[int]] = ..., version: _Optional[int] = ..., term: _Optional[int] = ..., tag: _Optional[int] = ...) -> None: ...
 
 class RecordRescueResponse(_message.Message):
     __slots__ = ()
