@@ -456,8 +456,10 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 732: [An export gave a receipt to a table that had never been filled](732-empty-export-gives-a-receipt.md)
 - 733: [An import went on writing over a table that a later trainer had made whole](733-import-goes-on-beside-a-later-attach.md)
 - 734: [A restore from the middle of a first load succeeded, while hosts refused the table](734-restore-of-a-part-succeeds.md)
-- 735: [A salvage of a term's other future can prove a receipt](735-other-future-proves-a-receipt.md) (open)
+- 735: [A salvage of a term's other future can prove a receipt](735-other-future-proves-a-receipt.md)
 - 740: [A checkpoint that is short of room hides a loss within one second](740-short-checkpoint-hides-a-loss.md) (open)
+- 765: [An override could begin an era past the last](765-override-past-the-last-era.md)
+- 766: [A salvage can prove a receipt by a fork that the log never saw](766-fork-that-the-log-never-saw.md) (open)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
