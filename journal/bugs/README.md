@@ -460,6 +460,8 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 740: [A checkpoint that is short of room hides a loss within one second](740-short-checkpoint-hides-a-loss.md) (open)
 - 765: [An override could begin an era past the last](765-override-past-the-last-era.md)
 - 766: [A salvage can prove a receipt by a fork that the log never saw](766-fork-that-the-log-never-saw.md) (open)
+- 787: [An export of a moment, and a salvage, left a table's options out](787-export-of-a-moment-drops-options.md)
+- 788: [A rescue served a backup's rows under a lost model's options](788-lost-options-on-a-backups-rows.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
