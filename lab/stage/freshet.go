@@ -54,12 +54,13 @@ func (s *stage) startFreshet(ctx context.Context, options traffic.Options) error
 	if err != nil {
 		return err
 	}
-	s.origin, err = dial(ctx, s, func(ctx context.Context) (traffic.FreshetOrigin, error) {
+	s.freshetOrigin, err = dial(ctx, s, func(ctx context.Context) (traffic.FreshetOrigin, error) {
 		return traffic.DialOrigin(ctx, origins, from, s.cluster.As.Trainer)
 	})
 	if err != nil {
 		return err
 	}
+	s.origin = s.freshetOrigin
 	if err := s.newSecondTraffic(options); err != nil {
 		return err
 	}

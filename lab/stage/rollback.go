@@ -114,8 +114,12 @@ func (s *stage) playRollback(ctx context.Context, planned scenario.Rollback) err
 			undone <- at
 		}()
 	}
-	if err := s.traffic.SettleRollback(ctx, s.origin, expected, refusal == nil); err != nil {
+	raised, err := s.traffic.SettleRollback(ctx, s.freshetOrigin, expected, refusal == nil)
+	if err != nil {
 		return err
+	}
+	if raised > 0 {
+		s.say("%9s  a resume fell within the rollback, and has raised %d of its rows", report.Clock(s.now().Seconds()), raised)
 	}
 	sleep(ctx, time.Until(resumeAt))
 	if err := s.resumeWriters(ctx); err != nil {

@@ -75,19 +75,21 @@ type stage struct {
 	cleanups []func() error
 
 	// These are set before the clock starts, and not after.
-	network  network.Network
-	shaped   bool                        // false on loopback
-	clients  map[string]*network.Machine // by site
-	cluster  *cluster.Cluster            // nil for a peer
-	servers  map[scenario.Role][]*process.Process
-	origin   traffic.Reader
-	traffic  *traffic.Traffic
-	second   *secondTraffic // nil in most scenarios
-	meter    *meter
-	calls    PublishLog
-	reserved process.Cores // for the confined nodes
-	start    time.Time
-	running  atomic.Bool // start is set
+	network network.Network
+	shaped  bool                        // false on loopback
+	clients map[string]*network.Machine // by site
+	cluster *cluster.Cluster            // nil for a peer
+	servers map[scenario.Role][]*process.Process
+	origin  traffic.Reader
+	// freshetOrigin is origin, unless the system is Redis.
+	freshetOrigin traffic.Origin
+	traffic       *traffic.Traffic
+	second        *secondTraffic // nil in most scenarios
+	meter         *meter
+	calls         PublishLog
+	reserved      process.Cores // for the confined nodes
+	start         time.Time
+	running       atomic.Bool // start is set
 
 	snapshots     []snapshot                   // written only by monitor, and read once it has returned
 	readings      map[string][][]machine.Usage // of each process on separate machines, by role

@@ -6,10 +6,11 @@ import (
 
 	"google.golang.org/grpc"
 
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 )
 
-// untilUp repeats a dial until it works or the context ends.
+// untilUp repeats a dial or a call until it works or the context ends.
 func untilUp[T any](ctx context.Context, dial func() (T, error)) (T, error) {
 	for {
 		connected, err := dial()
@@ -142,7 +143,7 @@ func (h FreshetHost) Scan(ctx context.Context, table string, part client.Part, b
 	return nil
 }
 
-// FreshetOrigin is a Reader of what Freshet's origin holds.
+// FreshetOrigin is an Origin made of Freshet's public client.
 type FreshetOrigin struct{ *client.Origin }
 
 // DialOrigin connects to the origin, for Finish.
@@ -161,4 +162,26 @@ func (o FreshetOrigin) Lookup(ctx context.Context, table string, ids []uint64) (
 		answers[i] = Answer{ID: ids[i], Version: row.Version, Value: row.Value}
 	}
 	return answers, err
+}
+
+// Versions implements Origin. It asks again for a page that fails.
+func (o FreshetOrigin) Versions(ctx context.Context, table string, found func(id, version uint64)) error {
+	for partition := range o.Partitions() {
+		request := &freshetv1.ListRequest{Table: table, Partition: uint32(partition), WithoutValues: true}
+		for more := true; more; more = request.From != 0 {
+			page, err := untilUp(ctx, func() (*freshetv1.ListResponse, error) {
+				limited, cancel := context.WithTimeout(ctx, publishTimeout)
+				defer cancel()
+				return o.List(limited, request)
+			})
+			if err != nil {
+				return err
+			}
+			for i, id := range page.Ids {
+				found(id, page.Versions[i])
+			}
+			request.From = page.Next
+		}
+	}
+	return nil
 }

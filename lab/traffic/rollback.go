@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -67,14 +68,22 @@ func (t *Traffic) ExpectRollback() Rollback {
 	return r
 }
 
-// SettleRollback checks that the origin has restored every row, and learns their versions.
-// If the rollback was not done, the trainer will publish those rows itself.
-func (t *Traffic) SettleRollback(ctx context.Context, origin Reader, r Rollback, done bool) error {
+// SettleRollback checks that the origin has restored every row, and learns their versions. It returns how many
+// of the rows a resume has raised since. If the rollback was not done, the trainer will publish those rows itself.
+func (t *Traffic) SettleRollback(ctx context.Context, origin Origin, r Rollback, done bool) (raised int, err error) {
+	ended := t.now()
 	if !done {
-		t.settleRestored(r.rows, make([]Answer, len(r.rows)))
+		t.settleRestored(r.rows, nil, ended)
 		t.unrestored = r.rows
-		return nil
+		return 0, nil
 	}
+	versions, err := t.listRestored(ctx, origin, r)
+	if err != nil {
+		return 0, err
+	}
+	t.settleRestored(r.rows, versions, ended)
+
+	var shownHigher atomic.Int64
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(2)
 	for _, rows := range t.batches(slices.Sorted(slices.Values(r.rows)), undoneBatch) {
@@ -87,25 +96,49 @@ func (t *Traffic) SettleRollback(ctx context.Context, origin Reader, r Rollback,
 				answers = t.ask(ctx, origin, rows, publishTimeout)
 			}
 			for i, answer := range answers {
-				if !bytes.Equal(answer.Value, r.values[rows[i]]) {
-					t.violate(tally.Durable, "after the rollback the origin has %s at version %d, with another value than it had", t.describe(rows[i]), answer.Version)
+				row := rows[i]
+				switch listed := versions[row]; {
+				case !bytes.Equal(answer.Value, r.values[row]):
+					t.violate(tally.Durable, "after the rollback the origin has %s at version %d, with another value than it had", t.describe(row), answer.Version)
+				case (answer.Value == nil) != (listed == 0), !t.record.IsLast(row, answer.Version, answer.Value):
+					t.violate(tally.Durable, "after the rollback the origin shows %s at version %d, but lists it at version %d", t.describe(row), answer.Version, listed)
+				case answer.Value != nil && answer.Version > listed:
+					shownHigher.Add(1)
 				}
 			}
-			t.settleRestored(rows, answers)
 			return nil
 		})
 	}
-	return reads.Wait()
+	err = reads.Wait()
+	return int(shownHigher.Load()), err
 }
 
-func (t *Traffic) settleRestored(rows []int, answers []Answer) {
-	var findings []record.Finding
-	for i, row := range rows {
-		version := answers[i].Version
-		if answers[i].Value == nil {
-			version = 0 // "not found" does not tell the version of the delete
+// listRestored returns the versions under which a rollback published its rows. Lookups cannot tell those, since a
+// resume may come first and raise the versions that they show. A deleted row is not listed, and so has version zero.
+func (t *Traffic) listRestored(ctx context.Context, origin Origin, r Rollback) (map[int]uint64, error) {
+	versions := make(map[int]uint64, len(r.rows))
+	for _, rows := range t.batches(r.rows, len(r.rows)) { // one for each table
+		byID := make(map[uint64]int, len(rows))
+		for _, row := range rows {
+			_, id := t.model.Name(row)
+			byID[id] = row
 		}
-		outcome := t.record.Settle(row, version, t.now())
+		err := origin.Versions(ctx, t.model.Table(rows[0]), func(id, version uint64) {
+			if row, restored := byID[id]; restored {
+				versions[row] = version
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return versions, nil
+}
+
+func (t *Traffic) settleRestored(rows []int, versions map[int]uint64, ended time.Duration) {
+	var findings []record.Finding
+	for _, row := range rows {
+		outcome := t.record.Settle(row, versions[row], ended)
 		// A rollback may give a new version to a row that has come back to its old value by itself.
 		if outcome.Broken != nil && outcome.Broken.Promise != tally.Unchanged {
 			t.violate(outcome.Broken.Promise, "%s was restored, and %s", t.describe(row), outcome.Broken.Text)

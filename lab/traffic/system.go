@@ -38,6 +38,14 @@ type Reader interface {
 	Lookup(ctx context.Context, table string, ids []uint64) ([]Answer, error)
 }
 
+// Origin is where rows are published.
+type Origin interface {
+	Reader
+	// Versions passes on each row of a table, with the version under which it was published.
+	// After a `freshet resume`, Lookup shows a higher one. It fails only when the context ends.
+	Versions(ctx context.Context, table string, found func(id, version uint64)) error
+}
+
 // Host is one host, with no other to fall back on.
 type Host interface {
 	Reader
