@@ -37,6 +37,31 @@ A `Ranker` checks its towers' bound as a call begins, so that wait can take a ca
 
 ## What was done about it
 
-The change to `lab/traffic/rollback.go` was taken back, since it was looser. So the lab is as strict as before, and reports false `published` violations if a resume comes between a rollback and its reading of the versions. Reading those with `List` is the fix, and is not built. `chaos` has no passing run on this code.
+The change to `lab/traffic/rollback.go` was taken back, since it was looser. The lab then reported false `published` violations again if a resume came between a rollback and its reading of the versions, until [it read them with `List`](#the-lab-lists-a-rollbacks-versions).
 
 The audit's `together` was played again after its sweeps began to send a revision, and held on seeds 710710 and 710711. After the fixes of 700 and 703, `replace` and `restore-host` held on seed 231795, and `restore`, `restore-host`, `override` and `override-merge` on 710710.
+
+## The lab lists a rollback's versions
+
+That the 499,005 violations of [`chaos`](tries-against-receipts.md#chaos) were the lab's own had only been reasoned, so they could still have been wrong answers.
+
+The lab now takes a rollback's versions from `List`, which gives those that are stored. The record's rules are unchanged, and two things are stricter.
+The origin's lookups must agree with its list, in which rows exist and in their versions, unless a resume has raised those. And the bound of a restored row runs from the end of the command, where it ran from the lab's reading of the row.
+
+`TestARollbackIsJudgedByItsOwnVersionsAfterAResume` plants the two answers that the looser change let pass, and a list that lacks rows. Each is caught. Given the versions that lookups show, its honest case breaks `published`, as `chaos` did.
+
+All these runs had the same `freshet` program, of `ef9f990e`, and seed 1, and shared eight cores with other tests.
+
+| run | lab | the resume came | violations |
+|---|---|---|---|
+| `chaos --size 32MB`, without faults of clocks, like the run that failed | new | at 1h9m, after all four rollbacks | 0, in 190 faults and 35.5 million rows checked |
+| a cold start 10 s into a rollback | new | within the command, and raised none of its rows | 0 |
+| a cold start 40 s after a rollback began | new | after the lab had read the rows | 0 |
+| `resume-in-rollback` | **old** | between the command and the reading | **264,896**, the first ones of `published` under the rollback's own versions |
+| `resume-in-rollback` | new | there too, and raised all 3,814 rows | 0 |
+
+So the pass of `chaos` does not test the fix. The seed fixes the faults, but a rollback waits for the trainer, and the third began at 36m where it had begun at 58m.
+Timing a cold start by the clock missed twice, since the lab reads the rows back at once. `resume-in-rollback` holds that reading up, by dropping the origin's large packets to the lab.
+There the old lab fails in the way that `chaos` did, and the new one judges the same kind of answers and finds them right. The failed run's own answers were not kept, so they could not be judged again.
+
+A restored delete is as before: neither a lookup nor `List` tells its version, so the lab demands its freshness only in the last comparison.

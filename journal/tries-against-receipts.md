@@ -42,7 +42,7 @@ That size was not played on `cce6a6c3`. At 32 MB, with one seed and no faults of
 The older run was stopped at 39m. The newer one ended with every host ready, but **failed**, with 499,005 violations of `published` and none of another kind.
 The lab learns a rollback's versions by reading the origin. The operator resumed before that read, so it got the resume's version, and took each earlier answer under the rollback's own for unpublished.
 The origin's values were right, and the violations came all at once. The lab now leaves such a row's version open until a host shows it, as it does for a restored delete.
-Until then it demands no freshness of that row, which is less than it could: `List` gives the stored versions. `chaos` has not been played since.
+Until then it demands no freshness of that row, which is less than it could: `List` gives the stored versions. That change was taken back, and [the lab now uses `List`](a-check-of-changed-checkers.md#the-lab-lists-a-rollbacks-versions).
 
 ## Tests that were changed
 
