@@ -66,6 +66,8 @@ There the old lab fails in the way that `chaos` did, and the new one judges the 
 
 A restored delete is as before: neither a lookup nor `List` tells its version, so the lab demands its freshness only in the last comparison.
 
+## The audit is strict again
+
 The audit now refuses both plants. Each resume since an acknowledged write adds at most one era to it. And once all answers are known, a version that only a resume explains must still be the row's first of its era.
 `TestALossOrAStepBackwardIsCaughtAfterAResume` has three more plants, which passed the checker before. A write with no answer may still be shown under any version, as it always could.
 

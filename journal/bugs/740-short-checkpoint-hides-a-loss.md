@@ -6,7 +6,7 @@
   So an image left them all out if its disk had no room to spare. That held for a checkpoint, and for the snapshot that another member fetches.
 - **How it showed.** A member that started from such an image took the seal of the lost version for a good one, and did not halt. The tags never came back, since nothing can compute them again.
 - **Rule.** An image leaves out only what can be recomputed, so it always has the tags. A node counts them in the room that it keeps. The image's summary is compressed, which on a small group saves more than the tags take. Older images, with plain JSON, still load.
-- **Tests.** `TestALossInTheSecondOfTheSnapshotIsSeenAfterACheckpointThatWasShortOfRoom` and `TestANodeKeepsRoomForTheTagsOfItsVersions`. Both failed first. They run no real nodes.
+- **Tests.** `TestALossInTheSecondOfTheSnapshotIsSeenAfterACheckpointThatWasShortOfRoom` and `TestANodeKeepsRoomForTheTagsOfItsVersions`. Both failed first. They run no real nodes. The rule has no mutant: half of those must be in the wiring, and one more in the core needs another there.
 
 ## What was tried
 
