@@ -57,7 +57,7 @@ All these runs had the same `freshet` program, of `ef9f990e`, and seed 1, and sh
 | `chaos --size 32MB`, without faults of clocks, like the run that failed | new | at 1h9m, after all four rollbacks | 0, in 190 faults and 35.5 million rows checked |
 | a cold start 10 s into a rollback | new | within the command, and raised none of its rows | 0 |
 | a cold start 40 s after a rollback began | new | after the lab had read the rows | 0 |
-| `resume-in-rollback` | **old** | between the command and the reading | **264,896**, the first ones of `published` under the rollback's own versions |
+| `resume-in-rollback` | **old** | between the command and the reading | **264,896**, all of `published` |
 | `resume-in-rollback` | new | there too, and raised all 3,814 rows | 0 |
 
 So the pass of `chaos` does not test the fix. The seed fixes the faults, but a rollback waits for the trainer, and the third began at 36m where it had begun at 58m.
