@@ -112,11 +112,10 @@ def test_a_collection_in_another_order_is_refused_for_a_model_with_no_tower(publ
         freshet.torchrec.stand_in(reader, bags("videos", "users"))(features)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no row describes such a buffer")
 def test_a_ranker_refuses_a_buffer_that_is_not_persistent_and_had_changed_before_attach(publisher, reader, eventually):
     def scaled(scale):
         tower = nn.Linear(4, 1)
-        tower.register_buffer("scale", torch.tensor(scale), persistent=False)
+        tower.register_buffer("scale", scale and torch.tensor(scale), persistent=False)
         return tower
 
     freshet.torch.attach(publisher, [], {"tower": scaled(3.0)}).close()
@@ -124,3 +123,19 @@ def test_a_ranker_refuses_a_buffer_that_is_not_persistent_and_had_changed_before
     served = scaled(1.0)
     with pytest.raises(ValueError, match="scale"):
         freshet.torch.Ranker(reader, served, {"tower": served})
+    with pytest.raises(ValueError, match="scale"):
+        freshet.torch.load_dense(reader, "tower", nn.Sequential(served))
+    freshet.torch.Ranker(reader, served, {"tower": served}, fixed=[served.scale])
+
+    freshet.torch.attach(publisher, [], {"tower": served}, other_run="replace").close()
+    eventually(lambda: freshet.torch.load_dense(reader, "tower", scaled(1.0)))
+    ranker = freshet.torch.Ranker(reader, served, {"tower": served}, every=3600)
+    freshet.torch.attach(publisher, [], {"tower": scaled(None)}, other_run="replace").close()
+    eventually(lambda: freshet.torch.load_dense(reader, "tower", scaled(None)) > ranker.versions["tower"])
+    with pytest.raises(ValueError, match="scale"):
+        ranker.refresh()
+
+    options = {"other_run": "replace", "unpublished": ["tower.scale"]}
+    freshet.torch.attach(publisher, [], {"tower": scaled(3.0)}, **options).close()
+    eventually(lambda: freshet.torch.load_dense(reader, "tower", scaled(2.0)))
+    ranker.refresh()

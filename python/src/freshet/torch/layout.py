@@ -123,6 +123,11 @@ class Layout:
                     "give a module whose state is all of those kinds"
                 )
 
+    def shared_path(self) -> list[str]:
+        """What all names begin with. It does not count, since a tower may be given alone, or inside its model."""
+        levels = zip(*map(unwrapped, self._named), strict=False)
+        return [parts[0] for parts in itertools.takewhile(lambda parts: len(set(parts)) == 1, levels)]
+
     @functools.cached_property
     def digest(self) -> int:
         """Equal for two modules only if each weight of the row means the same in both.
@@ -130,10 +135,7 @@ class Layout:
         Integer buffers, such as masks, flags and permutations, do not travel, so they must be equal too. Only
         BatchNorm's count of batches may differ, since no output depends on it.
         """
-        paths = {name: [part for part in name.split(".") if part not in WRAPPERS] for name in self._named}
-        # A tower may be given alone, or inside its model, so what all names begin with does not count.
-        levels = zip(*paths.values(), strict=False)
-        shared = len(list(itertools.takewhile(lambda parts: len(set(parts)) == 1, levels)))
+        paths, shared = {name: unwrapped(name) for name in self._named}, len(self.shared_path())
         digest = xxhash.xxh3_64()
         for tensor, names in self._names.items():
             if tensor.is_floating_point() or not names[0].endswith("num_batches_tracked"):
@@ -162,6 +164,10 @@ class Layout:
 
     def _bits(self) -> NDArray[np.uint8]:
         return np.unpackbits(np.array([self.size, self.digest], ">u8").view(np.uint8))
+
+
+def unwrapped(name: str) -> list[str]:
+    return [part for part in name.split(".") if part not in WRAPPERS]
 
 
 def _listed(row: NDArray[np.float32] | None) -> NDArray[np.bool_]:

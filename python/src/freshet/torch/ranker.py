@@ -35,9 +35,10 @@ from freshet.torch.modes import redo_eval, tensors_that_modes_may_change, undo_e
 from freshet.torch.moments import untraced
 from freshet.torch.old_weights import OldWeights, layers_with
 from freshet.torch.record import Record
-from freshet.torch.serving import announce_load, listens_for_loads, load_tower
+from freshet.torch.serving import LoadedTower, announce_load, listens_for_loads, load_tower
 from freshet.torch.stand_ins import ConnectedModule
 from freshet.torch.tracing import Trace, uncompiled
+from freshet.torch.unsaved import check_unsaved, sketches_in
 
 #: For how long after a refresh was due requests go on with the layers that they have, if refreshes fail.
 #: It ends sooner if the layers may have passed the staleness bound.
@@ -208,10 +209,7 @@ class Ranker(ConnectedModule):
         take_settings(template.model, self.model)
         if moves:
             move_stand_ins(reader, template.modules)
-        towers = {
-            name: load_tower(reader, name, template.model.get_submodule(path), template.model)
-            for name, path in changed.items()
-        }
+        towers = {name: self._load_tower(reader, name, template.model) for name in changed}
         loaded = {name: tower.version for name, tower in towers.items()}
         template = self._told_of_load(template)
         records = self._refresher.records | {name: tower.trained_with for name, tower in towers.items()}
@@ -224,6 +222,17 @@ class Ranker(ConnectedModule):
             self._serve(template, calls.Scope(reader, self._refresher.old_weights, stand_ins), self.versions | loaded)
             self._refresher.records = records
             self._refresher.lifetimes |= {name: tower.lifetime for name, tower in towers.items()}
+
+    def _load_tower(self, reader: Reader, table: str, model: nn.Module) -> LoadedTower:
+        tower = model.get_submodule(self._paths[table])
+
+        def check(record: Record) -> None:
+            """The template's buffers are those that were compared last, so only new sketches need it again."""
+            if sketches_in(record) != sketches_in(self._refresher.records.get(table, {})):
+                fixed = {buffer for name, buffer in model.named_buffers() if name in self._fixed_buffers}
+                check_unsaved(table, tower, record, fixed)
+
+        return load_tower(reader, table, tower, model, check)
 
     def _told_of_load(self, template: ModelCopy) -> ModelCopy:
         """A module around a tower may keep results of it too. But its own loading may need the embeddings' weights."""

@@ -1,4 +1,5 @@
 """What a tower's trainer says of its embeddings: their sizes, and the options that change their output.
+It also has the sketches of unsaved.py.
 
 The record is at the front of the tower's row of tags, in pieces as long as a tag:
 

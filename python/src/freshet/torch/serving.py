@@ -3,7 +3,7 @@
 import contextlib
 import functools
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import torch
@@ -17,6 +17,7 @@ from freshet.torch import loaded_towers, record
 from freshet.torch.layout import LAYOUT_ID, Layout, eval_tag, tags_id, tags_in
 from freshet.torch.modes import as_the_trainer_was, redo_eval, undo_eval
 from freshet.torch.rounding import check_rounding
+from freshet.torch.unsaved import check_unsaved
 
 #: How long load_dense waits for a tag that its weights have overtaken, and how often it looks.
 _TAG_TIMEOUT, _TAG_PAUSE = 5.0, 0.02
@@ -42,15 +43,20 @@ def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
         raise TypeError(f"got a {type(module).__name__} for table {table!r}: give an nn.Module")
     undo_eval(module)
     try:
-        tower = load_tower(reader, table, module, module)
+        tower = load_tower(reader, table, module, module, functools.partial(check_unsaved, table, module))
     finally:
         redo_eval(module)
     loaded_towers.note(reader, name_in(reader.release, table), tower.trained_with)
     return tower.version
 
 
-def load_tower(reader: Reader, table: str, module: nn.Module, model: nn.Module) -> LoadedTower:
-    """As load_dense, for a part of a model that has been through undo_eval. It has no stand-in's options compared."""
+def load_tower(
+    reader: Reader, table: str, module: nn.Module, model: nn.Module, check: Callable[[record.Record], None]
+) -> LoadedTower:
+    """As load_dense, for a part of a model that has been through undo_eval. It has no stand-in's options compared.
+
+    check is given the tower's record before any weight is written, while the model is in its trainer's mode.
+    """
     if not reader.table(table).dense:
         raise ValueError(f"table {table!r} is not dense: use a freshet.torch.Embedding or EmbeddingBag")
     layout = Layout(module)
@@ -79,11 +85,13 @@ def load_tower(reader: Reader, table: str, module: nn.Module, model: nn.Module) 
             f"{_UNTAGGED}"
         )
     check_rounding(reader.table(table), module, layout.by_name(), weights.numpy())
+    trained_with = record.split(tags)[0]
     with as_the_trainer_was(model, in_eval=eval_tag(tag) in tags):
+        check(trained_with)
         _copy_all_or_none(tensors, torch.split(weights, sizes))
         torch.clear_autocast_cache()  # It keeps this thread's casts of the old weights until its outermost block ends.
         announce_load(module)
-    return LoadedTower(int(rows.versions[0]), record.split(tags)[0], rows._layer_lifetime)
+    return LoadedTower(int(rows.versions[0]), trained_with, rows._layer_lifetime)
 
 
 def announce_load(module: nn.Module) -> None:

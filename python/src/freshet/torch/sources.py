@@ -289,8 +289,8 @@ class Layers:
         self._digest = layout.digest
         self._integers = {name: tensor.to("cpu", copy=True) for name, tensor in _integer_buffers(layout).items()}
         layout.check_format(table)
-        self.unsaved = UnsavedBuffers(table.name, module, mirrored)
-        self.description: Description = LayoutRow(table, layout, trained_with)
+        self.unsaved = unsaved = UnsavedBuffers(table.name, module, mirrored)
+        self.description: Description = LayoutRow(table, layout, lambda: {**trained_with(), **unsaved.record()})
 
     def tensors(self) -> list[torch.Tensor]:
         return Layout(self.module, self._mirrored).tensors
