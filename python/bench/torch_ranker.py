@@ -15,6 +15,21 @@ import freshet
 import freshet.torch
 from freshet.local import Cluster
 
+
+class Crossing(nn.Module):
+    """Takes its weights in its own code: to use them up at once, or into a variable."""
+
+    def __init__(self, *, at_once: bool) -> None:
+        super().__init__()
+        self.weight, self.at_once = nn.Parameter(torch.eye(128)), at_once
+
+    def forward(self, x: torch.Tensor) -> torch.Tensor:
+        if self.at_once:
+            return (x @ self.weight).relu() + x
+        weight = self.weight
+        return (x @ weight).relu() + x
+
+
 TOWERS: dict[str, tuple[Callable[[], nn.Module], torch.Tensor]] = {
     "tiny": (lambda: nn.Linear(4, 1), torch.ones(1, 4)),
     "mlp": (
@@ -22,6 +37,8 @@ TOWERS: dict[str, tuple[Callable[[], nn.Module], torch.Tensor]] = {
         torch.ones(100, 128),
     ),
     "deep": (lambda: nn.Sequential(*(nn.Linear(16, 16) for _ in range(50))), torch.ones(1, 16)),
+    "own": (lambda: nn.Sequential(*(Crossing(at_once=True) for _ in range(3))), torch.ones(100, 128)),
+    "named": (lambda: nn.Sequential(*(Crossing(at_once=False) for _ in range(3))), torch.ones(100, 128)),
 }
 
 

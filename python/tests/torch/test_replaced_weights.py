@@ -9,9 +9,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import torch
 from torch import nn
+from torch.utils.flop_counter import FlopCounterMode
 
 import freshet.torch
 from freshet.local import Cluster
+from freshet.torch.tracing import Trace
 
 X = torch.randn(3, 5, 4, generator=torch.Generator().manual_seed(0))
 REPLACED = "that the Ranker has replaced"
@@ -323,7 +325,6 @@ def test_a_plain_tensor_is_served_if_it_is_fixed(reader, publish):
         freshet.torch.Ranker(reader, model, {"tower": model[0]}, fixed=[fixed])
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a traced call shows what it computes")
 def test_a_result_that_a_later_call_caches_outside_the_model_raises(reader, publish):
     class Late(nn.Linear):
         def forward(self, kept):
@@ -339,3 +340,114 @@ def test_a_result_that_a_later_call_caches_outside_the_model_raises(reader, publ
     ranker.refresh()
     with pytest.raises(ValueError, match=REPLACED):
         ranker(kept)
+
+
+def fold_into(kept, weight):
+    if kept == []:
+        kept.append(weight.detach().T.clone())
+    return kept[0] if kept else weight.T
+
+
+def in_a_variable(model, kept):
+    weight = model.layer.weight
+    if kept == []:
+        kept.append(weight.detach().T.clone())
+    return X @ (kept[0] if kept else weight.T)
+
+
+def in_inference_mode(model, kept):
+    with torch.inference_mode():
+        model.layer.bias.sum()
+    return in_a_variable(model, kept)
+
+
+def in_another_mode(model, kept):
+    with FlopCounterMode(display=False) if kept == [] else contextlib.nullcontext():
+        return in_a_variable(model, kept)
+
+
+def through_a_layer(model, kept):
+    if kept == []:
+        kept.append(model.layer(model.layer.weight).detach())
+    return X * (kept[0] if kept else 1)
+
+
+class Scoring(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.layer = nn.Linear(4, 1)
+
+    def forward(self, score, *arguments):
+        return score(self, *arguments)
+
+
+def test_a_later_call_is_traced_however_it_takes_the_weight_that_it_caches(reader, publish):
+    scores = [
+        in_a_variable,
+        in_inference_mode,
+        in_another_mode,
+        through_a_layer,
+        lambda model, kept: X @ fold_into(kept, model.layer.weight),
+        lambda model, kept: X @ fold_into(kept, next(model.parameters())),
+        lambda model, kept: X @ fold_into(kept, model.state_dict()["layer.weight"]),
+        lambda model, kept: X @ fold_into(kept, model.layer._parameters["weight"]),
+    ]
+    publish(Scoring())
+    cases = [(ranker_of(reader, Scoring()), score, []) for score in scores]
+    with torch.no_grad():
+        for ranker, score, kept in cases:
+            for given in None, None, None, kept, kept:
+                ranker(score, given)
+                assert not torch._C._len_torch_dispatch_stack()
+        trained = publish(Scoring())
+        for ranker, score, kept in cases:
+            ranker.refresh()
+            with pytest.raises(ValueError, match=REPLACED):
+                ranker(score, kept)
+            assert torch.equal(ranker(score, None), trained(score, None))
+
+
+def test_code_that_uses_a_weight_up_is_traced_only_once(reader, publish, monkeypatch):
+    starts, real = [], Trace.start
+    monkeypatch.setattr(Trace, "start", lambda trace: starts.append(None) or real(trace))
+    scores = [
+        lambda model: model.layer(X),
+        lambda model: nn.functional.linear(X, model.layer.weight, model.layer.bias),
+        lambda model: X @ model.layer.weight.softmax(1).t() + model.layer.bias,
+    ]
+    publish(Scoring())
+    ranker = ranker_of(reader, Scoring())
+    for _ in range(2):
+        trained = publish(Scoring())
+        ranker.refresh()
+        with torch.no_grad():
+            for score in 20 * scores:
+                assert torch.equal(ranker(score), trained(score))
+    assert len(starts) == len(scores)
+
+
+def test_a_state_that_began_as_a_weight_may_be_passed_back_after_a_refresh(reader, publish):
+    def step(model, state):
+        return model.layer.weight.clone().add_(state)
+
+    publish(Scoring())
+    ranker = ranker_of(reader, Scoring())
+    with torch.no_grad():
+        state = ranker(step, ranker(step, torch.ones(4)))
+        trained = publish(Scoring())
+        ranker.refresh()
+        assert torch.equal(ranker(step, state), trained(step, state))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="compiled code does not ask layers for weights")
+def test_a_result_that_a_later_compiled_call_caches_outside_the_model_raises(reader, publish):
+    publish(Scoring())
+    ranker, kept = ranker_of(reader, Scoring()), []
+    ranker.compile(backend="aot_eager")
+    with torch.no_grad():
+        for given in None, kept:
+            ranker(in_a_variable, given)
+        publish(Scoring())
+        ranker.refresh()
+        with pytest.raises(ValueError, match=REPLACED):
+            ranker(in_a_variable, kept)

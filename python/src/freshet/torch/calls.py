@@ -7,8 +7,13 @@ global variable, keeps its old weights or its old release. So these check, as th
 import threading
 from collections.abc import Mapping
 from dataclasses import dataclass
+from typing import TYPE_CHECKING
 
 from freshet.reader import Reader
+
+if TYPE_CHECKING:
+    from freshet.torch.old_weights import OldWeights
+    from freshet.torch.takings import Takings
 
 
 @dataclass(frozen=True)
@@ -18,7 +23,7 @@ class Scope:
     #: Of the release whose towers it has.
     reader: Reader
     #: The Ranker's OldWeights, by which the layers that it has replaced know its calls.
-    old_weights: object
+    old_weights: "OldWeights"
     #: By a table's full name, the facts of all its stand-ins as JSON, or none if a tower's record has been compared.
     stand_ins: Mapping[str, tuple[str, ...]]
 
@@ -26,6 +31,8 @@ class Scope:
 class _ThisThread(threading.local):
     def __init__(self) -> None:
         self.scope: Scope | None = None
+        #: Set once the call is traced.
+        self.takings: Takings | None = None
 
 
 this_thread = _ThisThread()

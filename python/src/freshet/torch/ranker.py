@@ -37,6 +37,7 @@ from freshet.torch.old_weights import OldWeights, layers_with
 from freshet.torch.record import Record
 from freshet.torch.serving import LoadedTower, announce_load, listens_for_loads, load_tower
 from freshet.torch.stand_ins import ConnectedModule
+from freshet.torch.takings import Takings, watch
 from freshet.torch.tracing import Trace, uncompiled
 from freshet.torch.unsaved import check_unsaved, sketches_in
 
@@ -145,23 +146,30 @@ class Ranker(ConnectedModule):
     def _call_in_scope(
         self, serving: ModelCopy, scope: calls.Scope, trace: Trace | None, args: Any, kwargs: Any
     ) -> Any:
-        outer = calls.this_thread.scope
+        thread = calls.this_thread
+        outer = thread.scope, thread.takings
         try:
-            calls.this_thread.scope = scope
+            thread.scope, thread.takings = scope, None
             if trace:
                 return self._call_traced(trace, serving.model, args, kwargs)
             return self._refresher.call(serving.model, *args, **kwargs)
         finally:
-            calls.this_thread.scope = outer
+            takings = thread.takings
+            thread.scope, thread.takings = outer
+            if takings:
+                self._end_trace(takings)
+
+    @untraced
+    def _end_trace(self, takings: Takings) -> None:
+        self._refresher.old_weights.end_trace(takings)
 
     @untraced
     def _call_traced(self, trace: Trace, model: nn.Module, args: Any, kwargs: Any) -> Any:
         """It is not compiled, since a compiled kernel does not show what it reads."""
-        try:
-            with uncompiled(), trace:
-                answer = model(*args, **kwargs)
-        finally:
-            self._refresher.old_weights.take_results(trace)
+        calls.this_thread.takings = Takings(trace)
+        trace.start()
+        with uncompiled():
+            answer = model(*args, **kwargs)
         self._refresher.has_answered = True
         return answer
 
@@ -254,8 +262,10 @@ class Ranker(ConnectedModule):
         redo_eval(fresh.model)
         wait_for_gpus(fresh.on_gpus())  # Calls may come on other streams than the one that has loaded it.
         weights = tower_tensors(fresh.model, self._paths.values())
+        layers = layers_with(weights, fresh.modules)
+        watch(layers)
         # Once this copy has been replaced, and its last call has ended, no call has a right to its layers.
-        weakref.finalize(scope, refresher.old_weights.guard, layers_with(weights, fresh.modules)).atexit = False
+        weakref.finalize(scope, refresher.old_weights.guard, layers).atexit = False
         if refresher.serving:
             refresher.retired.add(refresher.serving[0])
         with refresher.old_weights.lock:

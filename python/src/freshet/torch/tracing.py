@@ -5,13 +5,13 @@ import contextlib
 import functools
 import itertools
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple, Self
 
 import torch
 from torch import nn
 from torch._dynamo import eval_frame
-from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._python_dispatch import TorchDispatchMode, _get_current_dispatch_mode_stack
 
 _Key = torch._C.DispatchKey
 _AUTOCAST = torch._C.DispatchKeySet(_Key.AutocastCPU).add(_Key.AutocastCUDA)
@@ -81,16 +81,38 @@ class Trace(TorchDispatchMode):
         for memory in weights:
             self._sources[memory.storage] = self._sources.get(memory.storage, frozenset()) | {memory}
         #: Each result of weights alone, with those weights.
-        self.derived: dict[Memory, frozenset[Memory]] = {}
+        self._derived: dict[Memory, frozenset[Memory]] = {}
+        #: Hears of each operator, with the weights that it combines with the call's input.
+        self.on_operator: Callable[[frozenset[Memory]], None] | None = None
+        self._has_started = False
 
-    def __enter__(self) -> Self:
-        """PyTorch's own method sets flags of the whole process, which two threads can leave set for good."""
-        torch._C._push_on_torch_dispatch_stack(self)
-        return self
+    def start(self) -> None:
+        """`with` would set flags of the whole process, which two threads can leave set for good.
 
-    def __exit__(self, *_: object) -> None:
-        torch._C._pop_torch_dispatch_stack(None)
+        It goes below all other modes, since the model may be inside one that it is going to leave.
+        """
+        self._has_started = True
+        _set_modes([self, *self._other_modes()])
+
+    def listen(self, weight: Memory) -> None:
+        """Starts it if need be. The weight may be of a copy that has been replaced during the call."""
+        self._sources.setdefault(weight.storage, frozenset([weight]))
+        # Leaving inference mode puts back the dispatch keys from before it, and so switches off a mode begun inside.
+        is_off = not torch._C._dispatch_tls_is_dispatch_key_included(_Key.Python)
+        if not self._has_started or (is_off and self in _get_current_dispatch_mode_stack()):
+            self.start()
+
+    def stop(self) -> None:
+        self.on_operator = None
+        _set_modes(self._other_modes())
         torch.clear_autocast_cache()  # Its casts of the weights would pass for a cache of the model's.
+
+    def kept(self) -> dict[Memory, frozenset[Memory]]:
+        """Each result of weights alone that is still alive, with those weights."""
+        return {memory: sources for memory, sources in self._derived.items() if memory.storage() is not None}
+
+    def _other_modes(self) -> list[TorchDispatchMode]:
+        return [mode for mode in _get_current_dispatch_mode_stack() if mode is not self]
 
     @classmethod
     def ignore_compile_internals(cls) -> bool:
@@ -98,7 +120,8 @@ class Trace(TorchDispatchMode):
         return True
 
     def __torch_dispatch__(self, operator: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        sources: frozenset[Memory] | None = frozenset()
+        sources: frozenset[Memory] = frozenset()
+        has_input = False
         for tensor in _tensors_in((*args, *kwargs.values()) if kwargs else args):
             span = addresses(tensor)
             if span and self._replaced.overlap(span):
@@ -106,16 +129,35 @@ class Trace(TorchDispatchMode):
                     "the call has read a weight that the Ranker has replaced, or a result that was kept of one: "
                     "reach all weights through self, and keep caches in self, not in a global variable or a closure"
                 )
-            if sources is not None:
-                more = self._sources.get(weakref.ref(tensor.untyped_storage())) if span else None
-                sources = None if more is None else sources | more
+            more = self._sources.get(weakref.ref(tensor.untyped_storage())) if span else None
+            if more is None:
+                has_input = True
+            else:
+                sources |= more
+        if self.on_operator:
+            self.on_operator(sources if has_input else frozenset())
         with _as_if_untraced(operator):
             result = operator(*args, **(kwargs or {}))
-        if sources:
+        if sources and not has_input:
             for memory in map(Memory.of, filter(has_memory, _tensors_in([result]))):
                 if memory.storage not in self._sources:
-                    self._sources[memory.storage] = self.derived[memory] = sources
+                    self._sources[memory.storage] = self._derived[memory] = sources
+        elif has_input and self._derived and getattr(getattr(operator, "_schema", None), "is_mutable", False):
+            self._forget(result)
         return result
+
+    def _forget(self, written: object) -> None:
+        """A result of weights that the call's input has been written into is one no longer."""
+        storages = {Memory.of(tensor).storage for tensor in _tensors_in([written]) if has_memory(tensor)}
+        for memory in [memory for memory in self._derived if memory.storage in storages]:
+            del self._sources[memory.storage], self._derived[memory]
+
+
+def _set_modes(modes: Iterable[TorchDispatchMode]) -> None:
+    for _ in range(torch._C._len_torch_dispatch_stack()):
+        torch._C._pop_torch_dispatch_stack(None)
+    for mode in modes:
+        torch._C._push_on_torch_dispatch_stack(mode)
 
 
 def _as_if_untraced(operator: Any) -> Any:
