@@ -48,7 +48,7 @@ Each answer for a dense layer now carries its `good_for`. A look that finds no n
 ## What remains
 
 No tensor operation shows a Python number or a NumPy computation that a program keeps outside the model. Nor does anything mark a copy of weights that was put in a global, a non-persistent buffer or an export's constants before the `Ranker` existed: it has the bytes of a constant.
-A result that an untraced call puts in a global is missed as well. That could be seen, by tracing every call and forbidding compilation, at the price in the table's last column.
+A result that an untraced call put in a global was missed as well, until [calls were traced from where they take a weight](tracing-from-a-taking.md). Non-persistent buffers are [now compared](bugs/724-unsaved-buffer-changed-before-attach.md) with the trainer's.
 
 ## Tests
 

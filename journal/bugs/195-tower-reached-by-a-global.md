@@ -15,4 +15,6 @@ A forward hook came first: it missed plain reads, and broke `torch.jit.script`. 
 **Then.** Searching for the memory of replaced copies too was built, and found a weight that a call had cached in a global. But it refused a sound model that only keeps a list of the weights that it has used, so it was not kept.
 [Tracing calls while a replaced weight is held](../replaced-weights.md) tells the two apart, and has replaced the repeated searches. `test_a_weight_that_a_call_has_cached_in_a_global_raises_once_it_is_replaced` passes.
 
-**What remains.** A result of weights that an untraced call puts in a global: `test_a_result_that_a_later_call_caches_outside_the_model_raises` is expected to fail.
+**Later calls.** A result that a later call than the first put in a global was still missed. [A call is now traced from where it takes a weight](../tracing-from-a-taking.md), and `test_a_result_that_a_later_call_caches_outside_the_model_raises` passes.
+
+**What remains.** The same in compiled code, or with a weight that is not taken from an ordinary layer: `test_a_result_that_a_later_compiled_call_caches_outside_the_model_raises` is expected to fail.

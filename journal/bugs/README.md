@@ -449,7 +449,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 721: [Rankers scored a restarted trainer's rows with the old options](721-restart-with-other-options.md) (fixed in part)
 - 722: [Compiled code hid the reads of replaced weights](722-compiled-code-hides-replaced-weights.md)
 - 723: [A rollback kept the options of the model that it had undone](723-rollback-keeps-later-options.md)
-- 724: [A ranker serves its own value of a buffer that is not persistent](724-unsaved-buffer-changed-before-attach.md) (open)
+- 724: [A ranker serves its own value of a buffer that is not persistent](724-unsaved-buffer-changed-before-attach.md)
 - 725: [A renorm in compiled code is taken for an edit](725-compiled-renorm-is-taken-for-an-edit.md) (open)
 - 730: [A mirror with `initial=False` gave a receipt to a part of a model](730-mirror-without-rows-gives-a-receipt.md)
 - 731: [An attach to another table kept hosts refusing a table that had been imported whole](731-attach-elsewhere-keeps-a-table-refused.md)

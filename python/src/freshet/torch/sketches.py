@@ -21,6 +21,8 @@ _SUMS = 8
 _LIMITS = 6e4, 3e38
 #: How far two devices may disagree. A sine at position 5,000 has 5,000 times the error of its frequency.
 _LEAST_ROUNDING = 2.0**-13
+#: So many values are widened at a time.
+_CHUNK = 1 << 18
 
 
 def sketch_of(tensor: torch.Tensor) -> Sketch:
@@ -28,20 +30,23 @@ def sketch_of(tensor: torch.Tensor) -> Sketch:
     if not (tensor.is_floating_point() or tensor.is_complex()):
         return sketch | {"digest": xxhash.xxh3_64_hexdigest(tensor.to("cpu", torch.long, copy=True).numpy().tobytes())}
     kind = torch.finfo(tensor.dtype)
-    values = tensor.detach().to("cpu", torch.complex128 if tensor.is_complex() else torch.float64, copy=True).numpy()
-    values = np.ascontiguousarray(values).ravel().view(np.float64)
-    values = np.pad(values, (0, -len(values) % _SUMS))
-    factors = _factors(len(values))
-    sums, norms = [], []
-    for limit in (limit for limit in _LIMITS if limit <= kind.max):
-        terms = (np.nan_to_num(values.clip(-limit, limit), nan=limit / 3) * factors).reshape(-1, _SUMS)
-        sums.append(terms.sum(0).tolist())
-        norms.append(np.linalg.norm(terms, axis=0).tolist())
-        if (np.abs(values) <= limit).all():
-            break
-    underflow = kind.tiny * kind.eps * math.sqrt(len(values))
-    slack = 2 * max(kind.eps, _LEAST_ROUNDING) * np.array(norms) + underflow
-    return sketch | {"sums": _short(sums), "slack": _short(slack.tolist())}
+    limits = [min(_LIMITS[0], kind.max), *(limit for limit in _LIMITS[1:] if limit <= kind.max)]
+    sums, squares = np.zeros((2, len(limits), _SUMS))
+    generator, has_large_values = np.random.PCG64(0), False
+    for chunk in tensor.detach().reshape(-1).split(_CHUNK):  # type: ignore[no-untyped-call]
+        wide = chunk.to("cpu", torch.complex128 if tensor.is_complex() else torch.float64, copy=True)
+        values = wide.numpy().view(np.float64)
+        values = np.pad(values, (0, -len(values) % _SUMS))
+        factors = _factors(generator, len(values))
+        has_large_values |= not (np.abs(values) <= _LIMITS[0]).all()
+        for index, limit in enumerate(limits):
+            terms = (np.nan_to_num(values.clip(-limit, limit), nan=limit / 3) * factors).reshape(-1, _SUMS)
+            sums[index] += terms.sum(0)
+            squares[index] += np.square(terms).sum(0)
+    underflow = kind.tiny * kind.eps * math.sqrt(max(tensor.numel(), _SUMS))
+    slack = 2 * max(kind.eps, _LEAST_ROUNDING) * np.sqrt(squares) + underflow
+    needed = slice(None if has_large_values else 1)
+    return sketch | {"sums": _short(sums[needed]), "slack": _short(slack[needed])}
 
 
 def are_alike(ours: Sketch, theirs: Sketch) -> bool:
@@ -52,12 +57,12 @@ def are_alike(ours: Sketch, theirs: Sketch) -> bool:
     return all((abs(np.subtract(one, other)) <= np.maximum(*slacks)).all() for one, other, *slacks in at_each_limit)
 
 
-def _short(rows: list[list[float]]) -> list[list[float]]:
+def _short(rows: NDArray[np.float64]) -> list[list[float]]:
     return [[float(f"{number:.7g}") for number in row] for row in rows]
 
 
-def _factors(count: int) -> NDArray[np.float64]:
+def _factors(generator: np.random.PCG64, count: int) -> NDArray[np.float64]:
     """From 1 to 2, with either sign. NumPy promises that this generator's raw bits never change."""
-    uniform = (np.random.PCG64(0).random_raw(count) >> np.uint64(11)) * 2.0**-52 - 1
+    uniform = (generator.random_raw(count) >> np.uint64(11)) * 2.0**-52 - 1
     factors: NDArray[np.float64] = uniform + np.copysign(1, uniform)
     return factors
