@@ -35,9 +35,11 @@ from freshet.torch.modes import redo_eval, tensors_that_modes_may_change, undo_e
 from freshet.torch.moments import untraced
 from freshet.torch.old_weights import OldWeights, layers_with
 from freshet.torch.record import Record
-from freshet.torch.serving import announce_load, listens_for_loads, load_tower
+from freshet.torch.serving import LoadedTower, announce_load, listens_for_loads, load_tower
 from freshet.torch.stand_ins import ConnectedModule
+from freshet.torch.takings import Takings, watch
 from freshet.torch.tracing import Trace, uncompiled
+from freshet.torch.unsaved import check_unsaved, sketches_in
 
 #: For how long after a refresh was due requests go on with the layers that they have, if refreshes fail.
 #: It ends sooner if the layers may have passed the staleness bound.
@@ -144,23 +146,30 @@ class Ranker(ConnectedModule):
     def _call_in_scope(
         self, serving: ModelCopy, scope: calls.Scope, trace: Trace | None, args: Any, kwargs: Any
     ) -> Any:
-        outer = calls.this_thread.scope
+        thread = calls.this_thread
+        outer = thread.scope, thread.takings
         try:
-            calls.this_thread.scope = scope
+            thread.scope, thread.takings = scope, None
             if trace:
                 return self._call_traced(trace, serving.model, args, kwargs)
             return self._refresher.call(serving.model, *args, **kwargs)
         finally:
-            calls.this_thread.scope = outer
+            takings = thread.takings
+            thread.scope, thread.takings = outer
+            if takings:
+                self._end_trace(takings)
+
+    @untraced
+    def _end_trace(self, takings: Takings) -> None:
+        self._refresher.old_weights.end_trace(takings)
 
     @untraced
     def _call_traced(self, trace: Trace, model: nn.Module, args: Any, kwargs: Any) -> Any:
         """It is not compiled, since a compiled kernel does not show what it reads."""
-        try:
-            with uncompiled(), trace:
-                answer = model(*args, **kwargs)
-        finally:
-            self._refresher.old_weights.take_results(trace)
+        calls.this_thread.takings = Takings(trace)
+        trace.start()
+        with uncompiled():
+            answer = model(*args, **kwargs)
         self._refresher.has_answered = True
         return answer
 
@@ -208,10 +217,7 @@ class Ranker(ConnectedModule):
         take_settings(template.model, self.model)
         if moves:
             move_stand_ins(reader, template.modules)
-        towers = {
-            name: load_tower(reader, name, template.model.get_submodule(path), template.model)
-            for name, path in changed.items()
-        }
+        towers = {name: self._load_tower(reader, name, template.model) for name in changed}
         loaded = {name: tower.version for name, tower in towers.items()}
         template = self._told_of_load(template)
         records = self._refresher.records | {name: tower.trained_with for name, tower in towers.items()}
@@ -224,6 +230,17 @@ class Ranker(ConnectedModule):
             self._serve(template, calls.Scope(reader, self._refresher.old_weights, stand_ins), self.versions | loaded)
             self._refresher.records = records
             self._refresher.lifetimes |= {name: tower.lifetime for name, tower in towers.items()}
+
+    def _load_tower(self, reader: Reader, table: str, model: nn.Module) -> LoadedTower:
+        tower = model.get_submodule(self._paths[table])
+
+        def check(record: Record) -> None:
+            """The template's buffers are those that were compared last, so only new sketches need it again."""
+            if sketches_in(record) != sketches_in(self._refresher.records.get(table, {})):
+                fixed = {buffer for name, buffer in model.named_buffers() if name in self._fixed_buffers}
+                check_unsaved(table, tower, record, fixed)
+
+        return load_tower(reader, table, tower, model, check)
 
     def _told_of_load(self, template: ModelCopy) -> ModelCopy:
         """A module around a tower may keep results of it too. But its own loading may need the embeddings' weights."""
@@ -245,8 +262,10 @@ class Ranker(ConnectedModule):
         redo_eval(fresh.model)
         wait_for_gpus(fresh.on_gpus())  # Calls may come on other streams than the one that has loaded it.
         weights = tower_tensors(fresh.model, self._paths.values())
+        layers = layers_with(weights, fresh.modules)
+        watch(layers)
         # Once this copy has been replaced, and its last call has ended, no call has a right to its layers.
-        weakref.finalize(scope, refresher.old_weights.guard, layers_with(weights, fresh.modules)).atexit = False
+        weakref.finalize(scope, refresher.old_weights.guard, layers).atexit = False
         if refresher.serving:
             refresher.retired.add(refresher.serving[0])
         with refresher.old_weights.lock:
