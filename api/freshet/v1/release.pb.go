@@ -320,7 +320,10 @@ type RecordLoadRequest struct {
 	// With finished: the revision in the answer to the load's beginning.
 	Began uint64 `protobuf:"varint,9,opt,name=began,proto3" json:"began,omitempty"`
 	// For an import: the epoch of its writer. A trainer that begins to fill one of its tables fences that epoch.
-	Epoch         uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// For an import: it will delete the rows that it does not have. It shares no table with an import under
+	// another writer, so whichever of the two begins later fences the other's epoch.
+	Replaces      bool `protobuf:"varint,11,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +426,13 @@ func (x *RecordLoadRequest) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *RecordLoadRequest) GetReplaces() bool {
+	if x != nil {
+		return x.Replaces
+	}
+	return false
 }
 
 // LoadedTable says how much of a table a load has.
@@ -1513,7 +1523,7 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\n" +
 	"room_bytes\x18\x03 \x01(\x04H\x00R\troomBytes\x88\x01\x01\x12#\n" +
 	"\rtightest_site\x18\x04 \x01(\tR\ftightestSiteB\r\n" +
-	"\v_room_bytes\"\x89\x03\n" +
+	"\v_room_bytes\"\xa5\x03\n" +
 	"\x11RecordLoadRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\tR\x06tables\x12\x1a\n" +
@@ -1525,7 +1535,8 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\adetails\x18\b \x03(\v2*.freshet.v1.RecordLoadRequest.DetailsEntryR\adetails\x12\x14\n" +
 	"\x05began\x18\t \x01(\x04R\x05began\x12\x14\n" +
 	"\x05epoch\x18\n" +
-	" \x01(\x04R\x05epoch\x1aS\n" +
+	" \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\breplaces\x18\v \x01(\bR\breplaces\x1aS\n" +
 	"\fDetailsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.freshet.v1.LoadedTableR\x05value:\x028\x01\"\xab\x02\n" +

@@ -38,6 +38,8 @@ type Load struct {
 	IDs    uint64 `json:",omitzero"`
 	// Epoch is that of an import's Writer, or zero.
 	Epoch uint64 `json:",omitzero"`
+	// Replaces says that the load is to be all of its tables, so that its end makes up for earlier loads.
+	Replaces bool `json:",omitzero"`
 	// Began is the revision at which it last opened a table.
 	Began uint64 `json:",omitzero"`
 	// Overrides changes with each override of any group, and is as it was when the load began. An override may lose acknowledged rows.
@@ -69,6 +71,15 @@ func (l Load) ends(earlier Load) bool {
 		return l.Kind != Trainer
 	}
 	return l.isRunOf(earlier)
+}
+
+// isImportBeside reports whether l is an import that the beginning of another has not fenced by opening the same writer.
+func (l Load) isImportBeside(other Load) bool { return l.Epoch != 0 && l.Writer != other.Writer }
+
+// Stops reports whether the writer of an import must be fenced before l begins. Nothing tells a killed import from a slow one,
+// so a load that replaces a table shares it with none. Imports that only add rows may be shards of one table, and run side by side.
+func (l Load) Stops(other Load) bool {
+	return other.isImportBeside(l) && (l.Replaces || other.Replaces && l.Kind == Import) && slices.ContainsFunc(l.Tables, other.has)
 }
 
 // Reason says why a load keeps a table of some release open, and what to do about it.
@@ -294,8 +305,10 @@ func (e Edit) FinishLoad(load Load, endings map[string]Ending, point Point) {
 		if load.Kind == Import {
 			receipt.Imported = e.revision
 		}
-		// No row of an interrupted first load is left beside these, or there is no such load.
-		hasNoOtherPart := ending.Outcome == OnlyThese || ending.Outcome == Mixed || len(c.LoadsOf(table)) == 0
+		// No row of an interrupted first load is left beside these and none is still to come, or there is no such load.
+		others := c.LoadsOf(table)
+		mayGetMore := slices.ContainsFunc(others, func(other Load) bool { return other.isImportBeside(load) })
+		hasNoOtherPart := ending.Outcome == OnlyThese && !mayGetMore || ending.Outcome == Mixed || len(others) == 0
 		if !receipt.Served && hasNoOtherPart {
 			receipt.Served, receipt.First, receipt.Needed = true, point.ID, point.ID
 		}

@@ -182,25 +182,29 @@ func (step *loadStep) leavesRowsOut(known *catalog.Catalog, name string) bool {
 	return step.load.Kind == catalog.Trainer && step.withoutRows[name] && !known.Tables[name].Dense()
 }
 
-// fenceOvertakenImports stops the imports that a beginning trainer will make up for, those of the same turn too.
-// Nothing tells a killed import from a slow one, and a slow one would go on to write over a table that passes for whole.
-func (s *releaseService) fenceOvertakenImports(ctx context.Context, known *catalog.Catalog, steps []*loadStep) error {
-	taken, imports := map[row.Table]bool{}, slices.Clone(known.Receipts.Loads)
-	for _, step := range steps {
-		if step.finished {
-			continue
+// claim returns a beginning step's load, with the tables that it fills. A trainer replaces those.
+func (step *loadStep) claim(known *catalog.Catalog) catalog.Load {
+	load := step.load
+	load.Replaces = load.Replaces || load.Kind == catalog.Trainer
+	for _, name := range step.tables {
+		if !step.leavesRowsOut(known, name) {
+			load.Tables = append(load.Tables, known.Tables[name])
 		}
-		begun := step.load
-		for _, name := range step.tables {
-			begun.Tables = append(begun.Tables, known.Tables[name])
-			if step.load.Kind == catalog.Trainer && !step.leavesRowsOut(known, name) {
-				taken[known.Tables[name]] = true
-			}
-		}
-		imports = append(imports, begun)
 	}
-	for _, load := range imports {
-		if load.Epoch != 0 && slices.ContainsFunc(load.Tables, func(table row.Table) bool { return taken[table] }) {
+	slices.Sort(load.Tables)
+	return load
+}
+
+// fenceOvertakenImports stops the imports that may not go on beside a load that begins, those of the same turn too.
+func (s *releaseService) fenceOvertakenImports(ctx context.Context, known *catalog.Catalog, steps []*loadStep) error {
+	var begun []catalog.Load
+	for _, step := range steps {
+		if !step.finished {
+			begun = append(begun, step.claim(known))
+		}
+	}
+	for _, load := range slices.Concat(known.Receipts.Loads, begun) {
+		if load.Epoch != 0 && slices.ContainsFunc(begun, func(next catalog.Load) bool { return next.Stops(load) }) {
 			if err := s.origin.leaders.FenceEpoch(ctx, load.Writer, load.Epoch, s.origin.shape.Groups); err != nil {
 				return asStatus(err)
 			}

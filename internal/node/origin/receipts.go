@@ -39,7 +39,7 @@ func parseLoadStep(request *freshetv1.RecordLoadRequest) (*loadStep, error) {
 	}
 	name := strings.Join(strings.FieldsFunc(request.Name, unicode.IsControl), " ") // it goes to operators' terminals
 	step := &loadStep{
-		load:     catalog.Load{Name: name, Writer: cmp.Or(request.Writer, name), IDs: request.Ids, Began: request.Began},
+		load:     catalog.Load{Name: name, Writer: cmp.Or(request.Writer, name), IDs: request.Ids, Replaces: request.Replaces, Began: request.Began},
 		finished: request.Finished, details: map[string]*freshetv1.LoadedTable{}, withoutRows: map[string]bool{},
 	}
 	if step.load.Writer == "" {

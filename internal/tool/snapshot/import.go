@@ -126,6 +126,9 @@ type importer struct {
 	rollback bool
 	// wasEmpty is from findEmptyTables.
 	wasEmpty map[client.Table]bool
+	// leaving and wasRefused are from findLeavingTables.
+	leaving    []string
+	wasRefused map[string]bool
 
 	mu       sync.Mutex
 	outcomes []Outcome
@@ -192,17 +195,21 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 		}
 	}
 	if err := run.load(ctx, files); errors.Is(err, client.ErrFenced) {
-		return nil, fmt.Errorf("%w; some rows may have been published. If a trainer has attached to these tables since, its rows replace the import's: "+
-			"stop it before you run the command again", err)
+		return nil, fmt.Errorf("%w; some rows may have been published. A trainer or another import has begun to fill these tables since: "+
+			"if you still want these files' rows, stop it before you run the command again", err)
 	} else if err != nil {
 		return nil, fmt.Errorf("%w; some rows may have been published: run the command again to finish it", err)
 	}
-	if err := run.giveReceipts(ctx, files, record); err != nil {
-		return nil, fmt.Errorf("%w; all rows were published: run the command again to record that", err)
+	isLeaving := func(table string) bool { return slices.Contains(run.leaving, table) }
+	if err := run.giveReceipts(ctx, files, record, func(table string) bool { return !isLeaving(table) }); err != nil {
+		return nil, err
 	}
 	run.endPacing()
 	if err := run.restoreSwitches(ctx, files); err != nil {
 		return nil, fmt.Errorf("all rows were published, but the release that the export was serving is not live: %w", err)
+	}
+	if err := run.giveReceipts(ctx, files, record, isLeaving); err != nil {
+		return nil, err
 	}
 	return run.outcomes, run.checkServed(ctx, files)
 }

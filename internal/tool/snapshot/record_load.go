@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/tool/paths"
@@ -22,7 +24,7 @@ func (m *importer) openTables(ctx context.Context, files *contents) (_ *freshetv
 	if m.publisher == nil && !loadsNewCluster {
 		return nil, nil
 	}
-	record := &freshetv1.RecordLoadRequest{Name: strings.TrimRight(slices.Min(m.Paths), "/"), Writer: m.Name}
+	record := &freshetv1.RecordLoadRequest{Name: strings.TrimRight(slices.Min(m.Paths), "/"), Writer: m.Name, Replaces: m.deletesOthers(files)}
 	if m.publisher != nil {
 		record.Epoch = m.publisher.Epoch()
 	}
@@ -48,16 +50,31 @@ func (m *importer) openTables(ctx context.Context, files *contents) (_ *freshetv
 		}
 	}
 	record.Ids = keys >> 32 // as in the records of earlier versions
+	if err := m.findLeavingTables(ctx, files); err != nil {
+		return nil, err
+	}
+	for _, table := range m.leaving {
+		if !slices.Contains(record.Tables, table) {
+			record.Tables, record.WithoutRows = append(record.Tables, table), append(record.WithoutRows, table)
+		}
+	}
+	// Hosts would go on answering from a table that the beginning names as being without rows.
+	beginning := proto.CloneOf(record)
+	beginning.WithoutRows = slices.DeleteFunc(beginning.WithoutRows, func(table string) bool { return slices.Contains(m.leaving, table) })
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return record, m.Origin.RecordLoad(ctx, record)
+	err = m.Origin.RecordLoad(ctx, beginning)
+	record.Began = beginning.Began
+	return record, err
 }
 
-// giveReceipts follows the import's last row. It tells the operator of any table that is still open.
-func (m *importer) giveReceipts(ctx context.Context, files *contents, record *freshetv1.RecordLoadRequest) error {
-	if len(record.GetTables()) == 0 {
+// giveReceipts follows the import's last row, and ends its load of the chosen tables. It tells the operator of any that is still open.
+func (m *importer) giveReceipts(ctx context.Context, files *contents, record *freshetv1.RecordLoadRequest, isChosen func(table string) bool) error {
+	if !slices.ContainsFunc(record.GetTables(), isChosen) {
 		return nil
 	}
+	record = proto.CloneOf(record)
+	record.Tables = slices.DeleteFunc(record.Tables, func(table string) bool { return !isChosen(table) })
 	record.Finished, record.Details = true, map[string]*freshetv1.LoadedTable{}
 	exported := files.exportedDetails()
 	for i, table := range files.tables {
@@ -74,7 +91,7 @@ func (m *importer) giveReceipts(ctx context.Context, files *contents, record *fr
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if err := m.Origin.RecordLoad(ctx, record); err != nil {
-		return err
+		return fmt.Errorf("%w; all rows were published: run the command again to record that", err)
 	}
 	receipts, _ := m.Origin.Receipts(ctx, time.Time{}, record.Tables...) // only for a note
 	var notes []string

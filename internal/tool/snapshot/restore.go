@@ -4,6 +4,9 @@ package snapshot
 // the live releases, and an import into a new cluster switches to them, or fails and says what is left to do.
 //
 // Invariant: an import moves no region off rows that it has not brought itself, and none in the cluster that made the export.
+//
+// Invariant: a release that a restore is to leave stays open from before its first row until after the switch. So if the restore
+// is killed, hosts refuse that release, and answer neither "not found" nor with the model from before the old cluster's last switch.
 
 import (
 	"context"
@@ -76,30 +79,49 @@ type restoration struct {
 	releases []*freshetv1.Release
 	// isEmpty reports whether the cluster has no rows of a release, now that the import has ended.
 	isEmpty func(release string) (bool, error)
+	// wasRefused has the releases with a table that hosts refused when the import began, as after a restore that was killed.
+	wasRefused map[string]bool
+}
+
+// mayLeave reports whether the export decides what follows a release in the regions that serve it.
+func (r restoration) mayLeave(served *freshetv1.Release) (bool, error) {
+	candidates := r.candidatesBeside(served)
+	isOther := func(other *freshetv1.Release) bool { return other != served && r.isImported(other.Name) }
+	if len(served.LiveIn) == 0 || !slices.ContainsFunc(candidates, isOther) {
+		return false, nil
+	}
+	// A release that is complete here has been an operator's to promote, so this import only takes rows back.
+	isNew := func(other *freshetv1.Release) bool {
+		return isOther(other) && other.State == freshetv1.ReleaseState_RELEASE_STATE_LOADING
+	}
+	if len(r.manifest.Live) > 0 && r.isImported(served.Name) && (r.wasRefused[served.Name] || slices.ContainsFunc(candidates, isNew)) {
+		return true, nil
+	}
+	return r.isEmpty(served.Name)
+}
+
+// isLeaving reports whether some region that serves a release is to switch, or the export does not show that it may stay.
+func (r restoration) isLeaving(served *freshetv1.Release) (bool, error) {
+	mayLeave, err := r.mayLeave(served)
+	return mayLeave && slices.ContainsFunc(served.LiveIn, func(region string) bool {
+		wanted, _ := r.choose(r.candidatesBeside(served), region) // plan reports the error, once the rows are in
+		return wanted != served.Name
+	}), err
 }
 
 // plan returns, for each release that is to go live, its regions.
 func (r restoration) plan() (map[string][]string, error) {
 	switches := map[string][]string{}
 	for _, served := range r.releases {
-		candidates := r.candidatesBeside(served)
-		isOther := func(other *freshetv1.Release) bool { return other != served && r.isImported(other.Name) }
-		if len(served.LiveIn) == 0 || !slices.ContainsFunc(candidates, isOther) {
-			continue
-		}
-		isEmpty, err := r.isEmpty(served.Name)
+		mayLeave, err := r.mayLeave(served)
 		if err != nil {
 			return nil, err
 		}
-		// A release that is complete here has been an operator's to promote, so this import only takes rows back.
-		isNew := func(other *freshetv1.Release) bool {
-			return isOther(other) && other.State == freshetv1.ReleaseState_RELEASE_STATE_LOADING
-		}
-		if !isEmpty && (len(r.manifest.Live) == 0 || !r.isImported(served.Name) || !slices.ContainsFunc(candidates, isNew)) {
+		if !mayLeave {
 			continue
 		}
 		for _, region := range served.LiveIn {
-			wanted, err := r.choose(candidates, region)
+			wanted, err := r.choose(r.candidatesBeside(served), region)
 			if err != nil {
 				return nil, err
 			}
@@ -156,7 +178,7 @@ func switchCommands(release string) string {
 }
 
 func (m *importer) restoration(ctx context.Context, files *contents) (restoration, error) {
-	r := restoration{manifest: files.manifest, imported: map[string]bool{}}
+	r := restoration{manifest: files.manifest, imported: map[string]bool{}, wasRefused: m.wasRefused}
 	for _, s := range files.sources {
 		for _, b := range s.blocks {
 			r.imported[b.table.Name] = r.imported[b.table.Name] || s.listed.Table == b.table.Name
@@ -170,9 +192,54 @@ func (m *importer) restoration(ctx context.Context, files *contents) (restoratio
 	return r, err
 }
 
+func (m *importer) maySwitch(files *contents) bool {
+	return files.whole && files.ofAnotherCluster && !m.DryRun
+}
+
+// findLeavingTables comes before a restore's first row, and lists the tables whose receipts must wait for its switches.
+func (m *importer) findLeavingTables(ctx context.Context, files *contents) error {
+	if !m.maySwitch(files) {
+		return nil
+	}
+	asking, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	receipts, err := m.Origin.Receipts(asking, time.Time{})
+	if err != nil {
+		return err
+	}
+	m.wasRefused = map[string]bool{}
+	for table, receipt := range receipts {
+		if receipt.GetState() == freshetv1.Receipt_STATE_FIRST_LOAD {
+			m.wasRefused[catalog.ReleaseOf(table)] = true
+		}
+	}
+	r, err := m.restoration(ctx, files)
+	if err != nil {
+		return err
+	}
+	r.isEmpty = func(release string) (bool, error) { // as it will be at the import's end
+		if r.hasAnyOf(release) {
+			return false, nil
+		}
+		return m.hasNoRows(ctx, release)
+	}
+	for _, release := range r.releases {
+		isLeaving, err := r.isLeaving(release)
+		if err != nil {
+			return err
+		}
+		for _, table := range m.Origin.Tables() {
+			if isLeaving && table.Release() == release.Name && !table.Retired {
+				m.leaving = append(m.leaving, table.Name)
+			}
+		}
+	}
+	return nil
+}
+
 // restoreSwitches ends an import of another cluster's export. It returns once each region serves what the export says.
 func (m *importer) restoreSwitches(ctx context.Context, files *contents) error {
-	if !files.whole || !files.ofAnotherCluster || m.DryRun {
+	if !m.maySwitch(files) {
 		return nil
 	}
 	r, err := m.restoration(ctx, files)
@@ -192,7 +259,8 @@ func (m *importer) restoreSwitches(ctx context.Context, files *contents) error {
 	for _, release := range releases {
 		m.note("the export was serving release "+release+", so the import waits until it is live in", switches[release])
 		if err := m.awaitSwitch(ctx, release, switches[release]); err != nil {
-			return fmt.Errorf("%w; each region switches to release %s by itself once it is ready: see `freshet release list`", err, release)
+			return fmt.Errorf("%w; each region switches to release %s by itself once it is ready: see `freshet release list`, "+
+				"and then run the command again, to close the release that they have left", err, release)
 		}
 		for i, o := range m.outcomes {
 			m.outcomes[i].Switched = o.Switched || m.Origin.ModelOf(client.Table{Name: o.Table}.Release()) == m.Origin.ModelOf(release)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/tool/safetensors"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // writtenLater gives all files one time, and then one of them a later one.
@@ -166,5 +167,24 @@ func TestRanksAreToldFromTheIDsAfterAResumeOnFewer(t *testing.T) {
 		if got, found := rankBounds(c.sorted, c.ids, []uint64{0, 3, 6, math.MaxUint64}); found != (c.want != nil) || found && !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %v, %t", name, got, found)
 		}
+	}
+}
+
+// A second save has replaced one shard before the first wrote its index, and has then stopped.
+func TestTwoSavesThatOverlappedAreRefused(t *testing.T) {
+	if knownbug.StillFails(t, "pass for one") {
+		return
+	}
+	replaceShard := func(folder string) error {
+		path := filepath.Join(folder, shardFile(2, 3))
+		shard, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		shard[len(shard)-4] ^= 1
+		return os.WriteFile(path, shard, 0o600)
+	}
+	if _, err := (attempt{folder: "hub-sharded", change: writtenLater(indexFile, replaceShard)}).run(t); err == nil {
+		t.Error("the shards of two saves pass for one")
 	}
 }

@@ -40,7 +40,7 @@ class CreateReleaseResponse(_message.Message):
     def __init__(self, tables: _Optional[_Iterable[str]] = ..., expected_bytes: _Optional[int] = ..., room_bytes: _Optional[int] = ..., tightest_site: _Optional[str] = ...) -> None: ...
 
 class RecordLoadRequest(_message.Message):
-    __slots__ = ("name", "tables", "finished", "without_rows", "trainer", "writer", "ids", "details", "began", "epoch")
+    __slots__ = ("name", "tables", "finished", "without_rows", "trainer", "writer", "ids", "details", "began", "epoch", "replaces")
     class DetailsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -58,6 +58,7 @@ class RecordLoadRequest(_message.Message):
     DETAILS_FIELD_NUMBER: _ClassVar[int]
     BEGAN_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
+    REPLACES_FIELD_NUMBER: _ClassVar[int]
     name: str
     tables: _containers.RepeatedScalarFieldContainer[str]
     finished: bool
@@ -68,7 +69,8 @@ class RecordLoadRequest(_message.Message):
     details: _containers.MessageMap[str, LoadedTable]
     began: int
     epoch: int
-    def __init__(self, name: _Optional[str] = ..., tables: _Optional[_Iterable[str]] = ..., finished: bool = ..., without_rows: _Optional[_Iterable[str]] = ..., trainer: bool = ..., writer: _Optional[str] = ..., ids: _Optional[int] = ..., details: _Optional[_Mapping[str, LoadedTable]] = ..., began: _Optional[int] = ..., epoch: _Optional[int] = ...) -> None: ...
+    replaces: bool
+    def __init__(self, name: _Optional[str] = ..., tables: _Optional[_Iterable[str]] = ..., finished: bool = ..., without_rows: _Optional[_Iterable[str]] = ..., trainer: bool = ..., writer: _Optional[str] = ..., ids: _Optional[int] = ..., details: _Optional[_Mapping[str, LoadedTable]] = ..., began: _Optional[int] = ..., epoch: _Optional[int] = ..., replaces: bool = ...) -> None: ...
 
 class LoadedTable(_message.Message):
     __slots__ = ("part", "parts", "options", "outcome", "first_weights")
