@@ -42,7 +42,8 @@ func TestARestoreThatIsKilledBeforeItsSwitchServesNoOtherRelease(t *testing.T) {
 	export := filepath.Join(t.TempDir(), "export")
 	c.mustCommand("export", export)
 
-	for _, restore := range [][]string{{"import", export, "--table", "items@v2,tower@v2"}, {"import", export}} {
+	withoutBase, withBase := []string{"import", export, "--table", "items@v2,tower@v2"}, []string{"import", export}
+	for i, restore := range [][]string{withoutBase, withBase} {
 		c.restartOn(nil, c.Processes()...)
 		c.mustCommand("init")
 		c.mustCommand("release", "create", "v2", "--table", "items=fp16:8")
@@ -59,6 +60,9 @@ func TestARestoreThatIsKilledBeforeItsSwitchServesNoOtherRelease(t *testing.T) {
 		c.awaitReadyz(c.Hosts[0])
 		c.awaitHostRefusal(c.Hosts[0], "items", "has not finished")
 
+		if i == 0 { // the switch that the killed import had asked for may also come before the next run
+			c.switchTo("v2", 2).Close()
+		}
 		c.mustCommand(restore...)
 		c.awaitRanking(2, c.reader("europe").Live)
 		receipts, err := c.origin().Receipts(c.ctx, time.Time{}, "items")

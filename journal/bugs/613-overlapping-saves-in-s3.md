@@ -12,3 +12,5 @@ In the other, A uploads both shards earlier, and save B begins shard 2 at 12:00:
 Every object, date and listing is then the same, and only the first is one save. A local disk has the same gap, for a shard of B that ends before A's index.
 
 Refusing every checkpoint with such shards would cover it, but that is nearly every large one. Their users would all add `--ignore-times`, and lose the check for a later save that has stopped, which is the common accident.
+
+A later try to refute this failed. A bucket's older versions show an overwritten shard in both worlds, if the folder was used before. `TestTwoSavesThatOverlappedAreRefused` is the expected failure, on a local disk.

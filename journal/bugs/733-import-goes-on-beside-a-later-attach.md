@@ -8,4 +8,4 @@
 - **Tests.** `TestATrainerStopsTheImportThatItMakesUpFor`, which failed first, and `TestATrainerLeavesALaterImportUnderAKilledOnesNameAlone`.
 - **Cost.** An import fails if a trainer of one of its tables restarts meanwhile.
 
-Two imports into one table under different `--writer`s do not stop each other, since they may bring different shards.
+Two imports into one table under different `--writer`s may bring different shards, so they stop each other [only if one replaces it](775-whole-beside-a-slower-import.md).

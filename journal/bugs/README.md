@@ -458,6 +458,9 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 734: [A restore from the middle of a first load succeeded, while hosts refused the table](734-restore-of-a-part-succeeds.md)
 - 735: [A salvage of a term's other future can prove a receipt](735-other-future-proves-a-receipt.md) (open)
 - 740: [A checkpoint that is short of room hides a loss within one second](740-short-checkpoint-hides-a-loss.md) (open)
+- 775: [A table passed for whole beside a slower import under another writer](775-whole-beside-a-slower-import.md)
+- 776: [A restore that was killed before its switch left `base` served](776-killed-restore-leaves-base-live.md)
+- 777: [A table is whole after the first of several imports in turn](777-first-of-several-imports.md) (open)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

@@ -101,7 +101,11 @@ func (r restoration) mayLeave(served *freshetv1.Release) (bool, error) {
 }
 
 // isLeaving reports whether some region that serves a release is to switch, or the export does not show that it may stay.
+// An empty first release that an earlier run has left open counts too, if the regions have switched since.
 func (r restoration) isLeaving(served *freshetv1.Release) (bool, error) {
+	if served.Name == served.Model && len(served.LiveIn) == 0 && r.wasRefused[served.Name] {
+		return r.isEmpty(served.Name)
+	}
 	mayLeave, err := r.mayLeave(served)
 	return mayLeave && slices.ContainsFunc(served.LiveIn, func(region string) bool {
 		wanted, _ := r.choose(r.candidatesBeside(served), region) // plan reports the error, once the rows are in
