@@ -461,6 +461,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 775: [A table passed for whole beside a slower import under another writer](775-whole-beside-a-slower-import.md)
 - 776: [A restore that was killed before its switch left `base` served](776-killed-restore-leaves-base-live.md)
 - 777: [A table is whole after the first of several imports in turn](777-first-of-several-imports.md) (open)
+- 778: [A killed caller's plain `Publish` without `lifetime_ms` lands over a later row](778-plain-publish-without-a-lifetime.md) (open)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
