@@ -9,6 +9,7 @@ package snapshot
 // is killed, hosts refuse that release, and answer neither "not found" nor with the model from before the old cluster's last switch.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -103,7 +104,7 @@ func (r restoration) mayLeave(served *freshetv1.Release) (bool, error) {
 // isLeaving reports whether some region that serves a release is to switch, or the export does not show that it may stay.
 // An empty first release that an earlier run has left open counts too, if the regions have switched since.
 func (r restoration) isLeaving(served *freshetv1.Release) (bool, error) {
-	if served.Name == served.Model && len(served.LiveIn) == 0 && r.wasRefused[served.Name] {
+	if served.Name == cmp.Or(served.Model, catalog.BaseRelease) && len(served.LiveIn) == 0 && r.wasRefused[served.Name] {
 		return r.isEmpty(served.Name)
 	}
 	mayLeave, err := r.mayLeave(served)
