@@ -27,6 +27,11 @@ Only the last was built. The others were judged by reading.
 
 The short suspicion of `freeze.Clock` stays. It follows a clock back at once and counts the step of any one clock, which this rule must not do for minutes.
 
+## What we got wrong
+
+At first a caller that sent no clock was judged by the gain of the cluster's clocks (7e97faa2). The audit's `clocks`, whose sweeps send none, then found `/readyz` passing between two refusals, 9 times with seed 96333.
+To fail readiness too would have let a step of the origin's clocks take every host out of service for a backlog. So such a caller now has only the short suspicion.
+
 ## Cost
 
 - 10 ns of a lookup (`BenchmarkDoubt`), beside the 13 ns of `BenchmarkForCaller` in the same run.

@@ -79,9 +79,8 @@ type Detector struct {
 	oldestProof duration
 	// usualOffset is the offset of a wall clock that is right; see Clock. It is the median of the node's own and its senders'.
 	usualOffset duration
-	// clusterBaseline is that of the cluster's wall clocks. clusterGain is what they had gained at the last tick, since clusterGainAt.
-	clusterBaseline            baseline
-	clusterGain, clusterGainAt duration
+	// clusterBaseline is that of the cluster's wall clocks, with which a new caller's is compared; see doubt.go.
+	clusterBaseline baseline
 	// ownJump is what the node's wall clock showed at the last tick, and senderJump what a sender's shows; see senders.go.
 	ownJump, senderJump duration
 	// steppedJump is the largest step that the wall clock of a running relay showed at the last tick.

@@ -36,10 +36,10 @@ type change struct {
 }
 
 // Doubt takes a reading of a caller's wall clock which has just arrived, and returns what to add to the age of the proofs that
-// were made up to the result's SeenAt. A reading of zero is none, and the cluster's own clocks then stand in for the caller's.
+// were made up to the result's SeenAt. A reading of zero is none, and raises no doubt.
 func (d *Detector) Doubt(caller *Clock, now, reading time.Duration) Jump {
 	if reading == 0 {
-		return Jump{By: d.clusterGain.load(), SeenAt: d.clusterGainAt.load()}
+		return Jump{}
 	}
 	return d.follow(&caller.baseline, now, reading-now-d.lost.load())
 }
@@ -91,11 +91,7 @@ func (d *Detector) begin(b *baseline, offset time.Duration) {
 // followCluster takes the faster of the origin's wall clock and the usual one. So a caller whose clock
 // is right is doubted only if both are slow. It is called under the detector's lock.
 func (d *Detector) followCluster(now time.Duration) {
-	gain := d.follow(&d.clusterBaseline, now, max(d.usualOffset.load(), d.originOffset(now)))
-	if gain.By > 0 {
-		d.clusterGainAt.store(gain.SeenAt) // first, so that no gain is read with an earlier one's time
-	}
-	d.clusterGain.store(gain.By)
+	d.follow(&d.clusterBaseline, now, max(d.usualOffset.load(), d.originOffset(now)))
 }
 
 // originOffset returns the offset of the origin's wall clock, or frontier.Never. If relays disagree about it, the slowest counts.

@@ -55,7 +55,7 @@ func TestALateLookupNeitherRaisesADoubtNorProlongsOne(t *testing.T) {
 	}
 }
 
-func TestClocksThatNTPSetsAfterAFreezeHideItFromNoCaller(t *testing.T) {
+func TestClocksThatNTPSetsAfterAFreezeDoNotHideItFromANewCaller(t *testing.T) {
 	m := newMachine(t)
 	stopped := m.reading("a", 1, 0).Boot
 	m.freeze(time.Hour)
@@ -70,10 +70,9 @@ func TestClocksThatNTPSetsAfterAFreezeHideItFromNoCaller(t *testing.T) {
 	}
 	m.expectJump("after some marks", new(Clock), 0, 0)
 	m.expectDoubt("for a new caller", new(Clock), 0, time.Hour)
-	m.expectDoubt("for one that sends no clock", new(Clock), -m.real, time.Hour)
+	m.expectDoubt("for one that sends no clock", new(Clock), -m.real, 0)
 	m.catchUp()
 	m.expectDoubt("in the end, for a new caller", new(Clock), 0, 0)
-	m.expectDoubt("in the end, for one that sends no clock", new(Clock), -m.real, 0)
 }
 
 func BenchmarkDoubt(b *testing.B) {
