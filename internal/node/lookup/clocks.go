@@ -50,14 +50,15 @@ func (s *Service) clockFor(ctx context.Context, arrived time.Duration, callerMic
 			}
 			return callClock{counted.By}, nil
 		}
+		if jump.By > 0 && freezes.Settled(jump) {
+			jump = freeze.Jump{}
+			continue
+		}
 		// A node that is cut off expects no mark. Waiting would use up the time in which the caller can ask again for the fresh partitions.
 		cutOff := freezes.CheckedAt() < now-freeze.ProofTimeout
 		givesUp := counted.Overdue(now) || cutOff && len(fresh) > 0
 		if givesUp || !clock.Sleep(ctx, pollForMarkEvery) {
 			return callClock{}, s.refuseForJump(held, model.Copy(doubtful[0]), counted.By)
-		}
-		if freezes.Settled(jump) {
-			jump = freeze.Jump{}
 		}
 	}
 }
