@@ -6,7 +6,7 @@ A model that had not written [receipts](receipts.md) read them, and then tried t
 
 All came from reading. Random runs then found nothing more.
 [730](bugs/730-mirror-without-rows-gives-a-receipt.md) and [732](bugs/732-empty-export-gives-a-receipt.md) have one cause: a load that brought no rows counted as all of the table.
-[731](bugs/731-attach-elsewhere-keeps-a-table-refused.md), [733](bugs/733-import-goes-on-beside-a-later-attach.md) and [734](bugs/734-restore-of-a-part-succeeds.md) are fixed too. [735](bugs/735-other-future-proves-a-receipt.md) is open.
+[731](bugs/731-attach-elsewhere-keeps-a-table-refused.md), [733](bugs/733-import-goes-on-beside-a-later-attach.md) and [734](bugs/734-restore-of-a-part-succeeds.md) are fixed too. [735](bugs/735-other-future-proves-a-receipt.md) was fixed later, but for [766](bugs/766-fork-that-the-log-never-saw.md).
 After a rescue, the advice to "import all of it again" did not close the table without `--others delete`. It now says so.
 
 ## What held
@@ -42,7 +42,7 @@ That size was not played on `cce6a6c3`. At 32 MB, with one seed and no faults of
 The older run was stopped at 39m. The newer one ended with every host ready, but **failed**, with 499,005 violations of `published` and none of another kind.
 The lab learns a rollback's versions by reading the origin. The operator resumed before that read, so it got the resume's version, and took each earlier answer under the rollback's own for unpublished.
 The origin's values were right, and the violations came all at once. The lab now leaves such a row's version open until a host shows it, as it does for a restored delete.
-Until then it demands no freshness of that row, which is less than it could: `List` gives the stored versions. `chaos` has not been played since.
+Until then it demands no freshness of that row, which is less than it could: `List` gives the stored versions. That change was taken back, and [the lab now uses `List`](a-check-of-changed-checkers.md#the-lab-lists-a-rollbacks-versions).
 
 ## Tests that were changed
 
