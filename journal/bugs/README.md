@@ -461,6 +461,10 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 741: [A relay that one resumed group has fed witnesses for another](741-fed-relay-witnesses-for-another-group.md)
 - 765: [An override could begin an era past the last](765-override-past-the-last-era.md)
 - 766: [A salvage can prove a receipt by a fork that the log never saw](766-fork-that-the-log-never-saw.md) (open)
+- 775: [A table passed for whole beside a slower import under another writer](775-whole-beside-a-slower-import.md)
+- 776: [A restore that was killed before its switch left `base` served](776-killed-restore-leaves-base-live.md)
+- 777: [A table is whole after the first of several imports in turn](777-first-of-several-imports.md) (open)
+- 778: [A killed caller's plain `Publish` without `lifetime_ms` lands over a later row](778-plain-publish-without-a-lifetime.md) (open)
 - 787: [An export of a moment, and a salvage, left a table's options out](787-export-of-a-moment-drops-options.md)
 - 788: [A rescue served a backup's rows under a lost model's options](788-lost-options-on-a-backups-rows.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
