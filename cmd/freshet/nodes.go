@@ -4,11 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
-	"os/signal"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/larkfeed/freshet/internal/machine/cpu"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -31,10 +28,10 @@ type listedNodeFlags struct {
 type originCommand struct{ listedNodeFlags }
 
 func (c *originCommand) Run(ctx context.Context) error {
-	log := c.logger()
-	outliveHangups()
 	cpu.RelaxTimers()
-	return origin.Run(ctx, origin.Options{ConfigPath: c.Config, Name: c.Name, Data: string(c.Data), Listen: c.Listen, Security: c.security(log), Log: log})
+	return c.runNode(func(log *slog.Logger) error {
+		return origin.Run(ctx, origin.Options{ConfigPath: c.Config, Name: c.Name, Data: string(c.Data), Listen: c.Listen, Security: c.security(log), Log: log})
+	})
 }
 
 type relayCommand struct {
@@ -45,10 +42,10 @@ type relayCommand struct {
 }
 
 func (c *relayCommand) Run(ctx context.Context) error {
-	log := c.logger()
-	outliveHangups()
-	return relay.Run(ctx, relay.Options{
-		ConfigPath: c.Config, Name: c.Name, Data: string(c.Data), Listen: c.Listen, Adopt: c.Adopt, Security: c.security(log), Log: log,
+	return c.runNode(func(log *slog.Logger) error {
+		return relay.Run(ctx, relay.Options{
+			ConfigPath: c.Config, Name: c.Name, Data: string(c.Data), Listen: c.Listen, Adopt: c.Adopt, Security: c.security(log), Log: log,
+		})
 	})
 }
 
@@ -69,11 +66,11 @@ func (c *hostCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("--shard: %w", err)
 	}
-	log := c.logger()
-	outliveHangups()
-	return host.Run(ctx, host.Options{
-		Region: c.Region, Shard: shard, Relay: c.Relay, Data: string(c.Data),
-		Listen: c.Listen, Advertise: c.Advertise, Name: c.Name, Security: c.security(log), Log: log,
+	return c.runNode(func(log *slog.Logger) error {
+		return host.Run(ctx, host.Options{
+			Region: c.Region, Shard: shard, Relay: c.Relay, Data: string(c.Data),
+			Listen: c.Listen, Advertise: c.Advertise, Name: c.Name, Security: c.security(log), Log: log,
+		})
 	})
 }
 
@@ -107,21 +104,3 @@ type securityFlags struct {
 func (f securityFlags) security(log *slog.Logger) port.Security {
 	return port.Security{Credentials: f.credentials, Insecure: f.Insecure, Log: log}
 }
-
-// logFlags are shared by the commands that run a node.
-type logFlags struct {
-	LogFormat string     `env:"FRESHET_LOG_FORMAT" enum:"text,json" default:"text" help:"How to write the log to standard error: text or json."`
-	LogLevel  slog.Level `env:"FRESHET_LOG_LEVEL" default:"info" help:"The least that is logged: debug, info, warn or error."`
-}
-
-func (f logFlags) logger() *slog.Logger {
-	options := &slog.HandlerOptions{Level: f.LogLevel}
-	if f.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
-	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
-}
-
-// outliveHangups keeps SIGHUP, which asks for a reload, from ending a node that
-// has no file or is not yet following it.
-func outliveHangups() { signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) }

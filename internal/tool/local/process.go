@@ -2,6 +2,7 @@ package local
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -22,6 +23,8 @@ type Process struct {
 	// Shard is what a host or a relay serves. It is zero if the process serves nothing.
 	Shard partition.Shard
 	Data  string // its data folder, if it has one
+	// LogTo, if it is set, takes standard error in place of the log's file, from the next start.
+	LogTo *os.File
 
 	binary    string
 	arguments []string
@@ -41,7 +44,7 @@ func (p *Process) Start() error {
 	defer log.Close()
 	command := exec.Command(p.binary, p.arguments...)
 	command.Dir = filepath.Dir(p.logPath)
-	command.Stdout, command.Stderr = p.output, log
+	command.Stdout, command.Stderr = p.output, cmp.Or(p.LogTo, log)
 	command.SysProcAttr = childAttributes()
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
