@@ -437,8 +437,8 @@ type LoadedTable struct {
 	Options []byte `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
 	// For an import that has finished.
 	Outcome LoadedTable_Outcome `protobuf:"varint,4,opt,name=outcome,proto3,enum=freshet.v1.LoadedTable_Outcome" json:"outcome,omitempty"`
-	// For a trainer: a hash of the weights that this part had before any training. Zero leaves the recorded one as it is.
-	FirstWeights  uint32 `protobuf:"fixed32,5,opt,name=first_weights,json=firstWeights,proto3" json:"first_weights,omitempty"`
+	// For a trainer: a hash of the size and the weights that this part had before any training. Zero leaves the recorded one as it is.
+	FirstWeights  uint64 `protobuf:"fixed64,5,opt,name=first_weights,json=firstWeights,proto3" json:"first_weights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,7 +501,7 @@ func (x *LoadedTable) GetOutcome() LoadedTable_Outcome {
 	return LoadedTable_OUTCOME_UNSPECIFIED
 }
 
-func (x *LoadedTable) GetFirstWeights() uint32 {
+func (x *LoadedTable) GetFirstWeights() uint64 {
 	if x != nil {
 		return x.FirstWeights
 	}
@@ -678,7 +678,7 @@ type Receipt struct {
 	// Unless the table is whole or has no record: why it is open now, in words.
 	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The last LoadedTable.first_weights of each part that has given any. Only group 0 has them.
-	FirstWeights  []uint32 `protobuf:"fixed32,7,rep,packed,name=first_weights,json=firstWeights,proto3" json:"first_weights,omitempty"`
+	FirstWeights  []uint64 `protobuf:"fixed64,7,rep,packed,name=first_weights,json=firstWeights,proto3" json:"first_weights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -755,7 +755,7 @@ func (x *Receipt) GetReason() string {
 	return ""
 }
 
-func (x *Receipt) GetFirstWeights() []uint32 {
+func (x *Receipt) GetFirstWeights() []uint64 {
 	if x != nil {
 		return x.FirstWeights
 	}
@@ -1534,7 +1534,7 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\x05parts\x18\x02 \x01(\rR\x05parts\x12\x18\n" +
 	"\aoptions\x18\x03 \x01(\fR\aoptions\x129\n" +
 	"\aoutcome\x18\x04 \x01(\x0e2\x1f.freshet.v1.LoadedTable.OutcomeR\aoutcome\x12#\n" +
-	"\rfirst_weights\x18\x05 \x01(\aR\ffirstWeights\"x\n" +
+	"\rfirst_weights\x18\x05 \x01(\x06R\ffirstWeights\"x\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OUTCOME_ONLY_THESE\x10\x01\x12\x14\n" +
@@ -1560,7 +1560,7 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\vwhole_since\x18\x05 \x03(\x06R\n" +
 	"wholeSince\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12#\n" +
-	"\rfirst_weights\x18\a \x03(\aR\ffirstWeights\"U\n" +
+	"\rfirst_weights\x18\a \x03(\x06R\ffirstWeights\"U\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STATE_FIRST_LOAD\x10\x01\x12\x0e\n" +

@@ -26,6 +26,18 @@ func (s *rollbackService) checkWasComplete(release string, to time.Time) error {
 	return nil
 }
 
+// checkSameOptions refuses to bring back rows that running rankers would score with the wrong options.
+func (s *rollbackService) checkSameOptions(release string, to time.Time) error {
+	known := s.origin.ledgers[0].Catalog()
+	for _, name := range fullNames(known, release) {
+		if option := known.ReceiptOf(known.Tables[name]).OtherScoringAt(to); option != "" {
+			return refusal("the rows that table %s had at %s were trained with %s, so running rankers would score them wrongly: "+
+				"choose a later time, or save that moment with `freshet export --at` and import it into a new release", name, formatTime(to), option)
+		}
+	}
+	return nil
+}
+
 // checkNotCutBack refuses a rollback whose deletes are likely those of rows that filled the release. checked has the groups' answers to STEP_CHECK.
 func (s *rollbackService) checkNotCutBack(ctx context.Context, r ledger.Rollback, checked []*freshetv1.RollBackGroupResponse) error {
 	known, to := s.origin.replica.Catalog(), time.Unix(r.To, 0)

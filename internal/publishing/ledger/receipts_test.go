@@ -162,7 +162,7 @@ func TestTrainersHaveFinishedOnlyOnceEveryPartHas(t *testing.T) {
 			t.Errorf("after step %d: got %v", i, got)
 		}
 	}
-	if got := f.FirstWeights(table); !slices.Equal(got, []uint32{3, 4}) {
+	if got := f.FirstWeights(table); !slices.Equal(got, []uint64{3, 4}) {
 		t.Errorf("the first weights are %v", got)
 	}
 }

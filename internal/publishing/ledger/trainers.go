@@ -24,7 +24,7 @@ type TrainerStep struct {
 	// Forget says what is void of the earlier steps.
 	Forget Forget `json:",omitzero"`
 	// FirstWeights is opaque. Zero keeps the one that the part had.
-	FirstWeights uint32 `json:",omitzero"`
+	FirstWeights uint64 `json:",omitzero"`
 }
 
 // Forget is how much of a table's record a step discards.
@@ -46,7 +46,7 @@ type trainers struct {
 	Unfinished []byte `json:",omitempty"`
 	// Writers are the unfinished trainers that have named no part.
 	Writers      []uint64       `json:",omitempty"`
-	FirstWeights map[int]uint32 `json:",omitempty"`
+	FirstWeights map[int]uint64 `json:",omitempty"`
 }
 
 // TrainersEntry returns the entry that records some steps. It belongs in group 0.
@@ -102,7 +102,7 @@ func (t trainers) after(step TrainerStep) trainers {
 		t.Unfinished[step.Part/8] |= 1 << (step.Part % 8)
 	}
 	if step.FirstWeights != 0 && step.FirstWeights != t.FirstWeights[step.Part] {
-		all := map[int]uint32{}
+		all := map[int]uint64{}
 		maps.Copy(all, t.FirstWeights)
 		all[step.Part] = step.FirstWeights
 		t.FirstWeights = all
@@ -119,6 +119,6 @@ func (l *Ledger) TrainersHaveFinished(table row.Table, parts int) bool {
 }
 
 // FirstWeights returns what each of a table's parts has last given. It may be called at any time.
-func (l *Ledger) FirstWeights(table row.Table) []uint32 {
+func (l *Ledger) FirstWeights(table row.Table) []uint64 {
 	return slices.Sorted(maps.Values(l.currentChanges().Trainers[table].FirstWeights))
 }

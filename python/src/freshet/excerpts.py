@@ -11,7 +11,7 @@ from freshet.formats import decode
 from freshet.grid import Grid
 from freshet.origin import OriginReader
 from freshet.slots import are_shared
-from freshet.succession import EXCERPT, Comparison, Part
+from freshet.succession import EXCERPT, Age, Comparison, Part
 from freshet.table import Precision, Table
 
 
@@ -22,6 +22,7 @@ class RowsExcerpt:
     changes: Changes
     rows: int
     copy: Copy
+    is_loaded: bool
 
     @property
     def table(self) -> Table:
@@ -34,7 +35,7 @@ class RowsExcerpt:
     def weights(self) -> Weights:
         return self.copy.read()[1]
 
-    def compare(self, origin: OriginReader, grid: Grid, *, is_as_first: bool) -> Iterator[Comparison]:
+    def compare(self, origin: OriginReader, grid: Grid, age: Age) -> Iterator[Comparison]:
         """Yields nothing if the origin has no rows of this shard."""
         rows, weights = self.copy.read()
         ids = self.changes.ids(rows)
@@ -49,7 +50,8 @@ class RowsExcerpt:
         else:
             return
         has_grid = self.table.precision is not Precision.EXACT
-        yield Comparison(f"table {self.table.name!r}", self.size, ours, rounded, theirs, is_as_first, has_grid)
+        name = self.table.name
+        yield Comparison(name, f"table {name!r}", self.size, ours, rounded, theirs, age, self.is_loaded, has_grid)
 
     def _has_other_rows(self, origin: OriginReader) -> bool:
         """Ids are listed in the order of their hashes, so the first pages of a large table speak for the rest."""
@@ -68,24 +70,29 @@ class TowerExcerpt:
     table: Table
     size: int
     snapshot: Snapshot
-    #: Those to compare.
     parts: list[Part]
 
-    def weights(self) -> Weights:
-        return self.snapshot.read()
+    @property
+    def is_loaded(self) -> bool:
+        return all(part.is_loaded for part in self.parts)
 
-    def compare(self, origin: OriginReader, grid: Grid, *, is_as_first: bool) -> Iterator[Comparison]:
+    def weights(self) -> Weights:
+        """Only the parameters, since a mere call can change a buffer."""
+        row = self.snapshot.read()
+        return np.concatenate([row[:, part.columns] for part in self.parts], axis=1)
+
+    def compare(self, origin: OriginReader, grid: Grid, age: Age) -> Iterator[Comparison]:
         """Yields nothing if the origin's tower has another size: no restart changes that by accident."""
         ids = np.zeros(1, np.uint64)
         held = origin.read(self.table, ids)
         if len(held[0]) != self.table.format.width(self.size):
             return
-        weights = self.weights()
+        weights = self.snapshot.read()
         rows = weights, _rounded(self.table, grid, ids, weights), _decoded(self.table, held)
-        for name, columns in self.parts:
+        for name, columns, is_loaded in self.parts:
             ours, rounded, theirs = (row[:, columns].T for row in rows)
             what = f"the parameter {name!r} of table {self.table.name!r}"
-            yield Comparison(what, len(ours), ours, rounded, theirs, is_as_first)
+            yield Comparison(self.table.name, what, len(ours), ours, rounded, theirs, age, is_loaded)
 
 
 def _rounded(table: Table, grid: Grid, ids: Ids, weights: Weights) -> Weights:

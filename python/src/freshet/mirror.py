@@ -118,8 +118,7 @@ class TowerSource(Protocol):
     def snapshot(self) -> Snapshot:
         """Raises ValueError if the module has changed in a way that cannot be followed."""
 
-    def unloaded_parts(self) -> list[Part]:
-        """The parameters that load_state_dict has not set."""
+    def parts(self) -> list[Part]: ...
 
 
 class Device(Protocol):
@@ -350,17 +349,18 @@ class Mirror:
 
     # Starting and stopping.
 
-    def _start(self) -> None:
+    def _start(self, *, was_stepped: bool = False) -> None:
         """Attach is a safe moment, and may be the last for a long time. So it hands the whole model over.
 
-        If the origin is away, later safe moments go on with that.
+        If the origin is away, later safe moments go on with that. was_stepped says that the model has been trained in
+        this process before any mirror had it.
         """
         sender = self._sender
         try:
             self._install_hooks()
             sender.note_change()
             self._assemble()
-            sender.start(self._take_excerpts())
+            sender.start(self._take_excerpts(), was_stepped=was_stepped)
             self._lag_reporter.add(sender.behind)
             copied = self._copy_everything(self._until_stalled())
             sender.note_all_marked()
@@ -379,11 +379,11 @@ class Mirror:
         excerpts: list[RowsExcerpt | TowerExcerpt] = []
         with self._reading(list(self._embeddings)):
             for source, queue in self._embeddings.items():
-                if source.rows and not source.is_loaded:
+                if source.rows:
                     rows = queue.changes.spread_rows(source.rows, max(EXCERPT // source.table.dimension, 2))
-                    excerpts.append(RowsExcerpt(queue.changes, source.rows, source.copy_some(rows)))
+                    excerpts.append(RowsExcerpt(queue.changes, source.rows, source.copy_some(rows), source.is_loaded))
             for tower in self._towers:
-                if parts := tower.unloaded_parts():
+                if parts := tower.parts():
                     excerpts.append(TowerExcerpt(tower.table, tower.size, tower.snapshot(), parts))
         return excerpts
 

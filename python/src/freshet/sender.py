@@ -31,7 +31,7 @@ from freshet.lag import earliest
 from freshet.load import Load
 from freshet.publisher import Publisher
 from freshet.slots import Reassignment, are_shared
-from freshet.succession import Comparison, check_same_run, hash_of
+from freshet.succession import UNKNOWN_FIRST_WEIGHTS, Comparison, age_of, check_same_run, hash_of
 from freshet.table import Table
 from freshet.waiting_rows import WaitingRows
 
@@ -176,6 +176,7 @@ class Sender:
         self._tower_sizes = {tower.changes.table: tower.size for tower in towers}
         self._options = options
         self._excerpts: list[RowsExcerpt | TowerExcerpt] = []
+        self._was_stepped = False
         self._warned_of: float | None = None  # the last uncopied_since that the user was told of
         # The tables whose rows are compared with the origin's when they are first seen.
         self._resumed = {queue.changes for queue in embeddings if not options.initial}
@@ -197,9 +198,8 @@ class Sender:
         self._must_find_expired = False
         self._confirm_in = 0  # the number of the asked round that ends a flush
 
-    def start(self, excerpts: list[RowsExcerpt | TowerExcerpt]) -> None:
-        """The excerpts are of the weights that load_state_dict has not set."""
-        self._excerpts = excerpts
+    def start(self, excerpts: list[RowsExcerpt | TowerExcerpt], *, was_stepped: bool) -> None:
+        self._excerpts, self._was_stepped = excerpts, was_stepped
         self.thread.start()
 
     def behind(self) -> float:
@@ -375,20 +375,24 @@ class Sender:
             self.fail(_as_failure(error))
 
     def _check_same_run(self) -> dict[str, int]:
-        """Returns, by table, hashes of the weights with which a run begins now."""
+        """Returns, by table, what to record of the weights with which a run begins now."""
         excerpts, self._excerpts = sorted(self._excerpts, key=lambda excerpt: -excerpt.size), []
         comparisons: list[Comparison] = []
         first_weights: dict[str, int] = {}
+        hashed = 0
         for excerpt in excerpts:
-            table, weights_hash, found = excerpt.table.name, hash_of(excerpt.weights()), []
+            table, weights_hash, found = excerpt.table.name, hash_of(excerpt.size, excerpt.weights()), []
+            recorded = self._first_publish.first_weights(table)
             if self._options.other_run == "refuse":
-                is_as_first = self._first_publish.were_first(table, weights_hash)
-                found = list(excerpt.compare(self._origin, self._publisher.grid(table), is_as_first=is_as_first))
-            if not found and len(first_weights) < _FIRST_WEIGHTS:
-                first_weights[table] = weights_hash
+                age = age_of(weights_hash, recorded)
+                found = list(excerpt.compare(self._origin, self._publisher.grid(table), age))
+            if not found and not excerpt.is_loaded and not self._was_stepped and hashed < _FIRST_WEIGHTS:
+                first_weights[table], hashed = weights_hash, hashed + 1
+            elif not found and recorded and weights_hash not in recorded:  # That record is of another run.
+                first_weights[table] = UNKNOWN_FIRST_WEIGHTS
             comparisons += found
             self.progress_at = time.monotonic()
-        check_same_run(comparisons)
+        check_same_run(comparisons, was_stepped=self._was_stepped)
         return first_weights
 
     def _begin_publishing(self, first_weights: dict[str, int], deletes: list[Batch]) -> None:

@@ -1,14 +1,15 @@
-"""Keeps a trainer that has restarted without its checkpoint from replacing a trained model with random weights.
+"""Keeps a trainer with the wrong weights, as after a restart without its checkpoint, from replacing a trained model.
 
-Weights may replace others at the origin only on evidence that they are from the same run:
-
-  - load_state_dict has set them; or
-  - they resemble the origin's more than chance allows, and a mirror saw the run begin with other weights.
+Weights may replace others at the origin only if they are from the same run, and from after its beginning: they resemble
+the origin's more than chance allows, and differ from those with which the run began. Where the weights are too few to
+tell, or no mirror saw the run begin, a call of load_state_dict is taken for the trainer's word.
 
 The test of resemblance needs no scale, so rounding and the size of the changes do not matter. Take two rows, and ask
 of each column which row has the larger weight. Freshly drawn weights agree with any others as often as a tossed coin.
 """
 
+import enum
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -25,6 +26,16 @@ EXCERPT = 1 << 17
 _DEVIATIONS = 5
 #: A part with fewer weights, such as a bias, may be too small to show a resemblance. A larger one can speak for it.
 _SMALL = 1024
+#: Stands for the hash of the first weights of a run whose beginning no mirror saw.
+UNKNOWN_FIRST_WEIGHTS = 1
+
+
+class Age(enum.Enum):
+    """How a table's weights compare with those with which its run began."""
+
+    FIRST = enum.auto()
+    LATER = enum.auto()
+    UNKNOWN = enum.auto()
 
 
 class Part(NamedTuple):
@@ -32,12 +43,14 @@ class Part(NamedTuple):
 
     name: str
     columns: slice
+    is_loaded: bool
 
 
 @dataclass(frozen=True)
 class Comparison:
-    """An embedding's shard, or a tower's parameter, that load_state_dict has not set and the origin has rows of."""
+    """An embedding's shard, or a tower's parameter, that the origin has rows of."""
 
+    table: str
     what: str
     #: How many weights it has in all.
     size: int
@@ -45,8 +58,9 @@ class Comparison:
     ours: Weights
     rounded: Weights
     theirs: Weights
-    #: Whether the run may have begun with these very weights, as a trainer with a fixed seed does again.
-    is_as_first: bool
+    age: Age
+    #: Whether load_state_dict has set it.
+    is_loaded: bool = False
     #: Whether the table has a grid, which may have been coarser when the origin got its rows.
     has_grid: bool = False
 
@@ -56,11 +70,23 @@ class Comparison:
         allowed = our_error + _coarsest_steps(self.theirs) / 2 if self.has_grid else our_error
         return len(self.ours) > 0 and bool((their_error <= allowed).all())
 
-    def resembles(self) -> bool:
+    def votes(self) -> "Votes":
         half = len(self.ours) // 2
         ours, theirs = (np.sign(each[:half] - each[half : 2 * half]) for each in (self.ours, self.theirs))
         votes = ours * theirs  # A tie has none.
-        return bool(votes.sum(dtype=np.float64) > _DEVIATIONS * np.sqrt(np.count_nonzero(votes)))
+        return Votes(int(np.count_nonzero(votes)), int(votes.sum(dtype=np.float64)))
+
+    def resembles(self) -> bool:
+        return self.votes().show_resemblance()
+
+
+class Votes(NamedTuple):
+    cast: int
+    #: How many more are for a resemblance than against it.
+    lead: int
+
+    def show_resemblance(self) -> bool:
+        return self.lead > _DEVIATIONS * math.sqrt(self.cast)
 
 
 def _coarsest_steps(rows: Weights) -> NDArray[np.float64]:
@@ -73,25 +99,62 @@ def _coarsest_steps(rows: Weights) -> NDArray[np.float64]:
     return np.where(np.isfinite(steps), steps, 0)
 
 
-def check_same_run(comparisons: Sequence[Comparison]) -> None:
-    """Raises ValueError unless all of a mirror's weights may replace the origin's."""
+def check_same_run(comparisons: Sequence[Comparison], *, was_stepped: bool) -> None:
+    """Raises ValueError unless all of a mirror's weights may replace the origin's.
+
+    was_stepped says that this process has trained them with no mirror, so that a fixed seed's would look later.
+    """
     changing = [each for each in comparisons if not each.changes_nothing()]
-    unproven = [each for each in changing if not each.resembles()]
+    loaded, others = ([each for each in changing if each.is_loaded == kind] for kind in (True, False))
+    _check_checkpoint(loaded)
+    unproven = [each for each in others if not each.resembles()]
     for each in sorted(unproven, key=lambda each: -each.size):
-        if each.size >= _SMALL or len(unproven) == len(changing):
-            raise _refusal(f"nothing shows that {each.what} is from the same run as the cluster's weights")
-    for each in changing:
-        if each.is_as_first:
-            raise _refusal(f"{each.what} may have the very weights with which its training began")
+        if each.size >= _SMALL or len(unproven) == len(others):
+            raise _other_run(each.what)
+    later = [each for each in comparisons if each.age is Age.LATER and each.resembles()]
+    for each in others:
+        if each.age is Age.FIRST or was_stepped or all(other.is_loaded for other in later):
+            raise _untrained(each.what)
+    for each in loaded:
+        if each.age is Age.FIRST and not later:  # A checkpoint may be from before this table was unfrozen.
+            raise _untrained(each.what)
+
+
+def _check_checkpoint(loaded: Sequence[Comparison]) -> None:
+    """A checkpoint is judged by table and as a whole, since one small parameter may have moved far since."""
+    groups: dict[str, list[Votes]] = {}
+    whole = []
+    for each in loaded:
+        whole.append(each.votes())
+        groups.setdefault(f"the checkpoint's table {each.table!r}", []).append(whole[-1])
+    for what, parts in [*groups.items(), ("the checkpoint", whole)]:
+        votes = Votes(sum(part.cast for part in parts), sum(part.lead for part in parts))
+        if votes.cast >= _SMALL // 2 and not votes.show_resemblance():
+            raise _other_run(what)
+
+
+def _other_run(what: str) -> ValueError:
+    return _refusal(f"nothing shows that {what} is from the same run as the cluster's weights")
+
+
+def _untrained(what: str) -> ValueError:
+    return _refusal(f"{what} may have the very weights with which its training began, or nearly")
 
 
 def _refusal(reason: str) -> ValueError:
     return ValueError(
-        f"{reason}, as when a trainer restarts without its checkpoint. Load one with load_state_dict before you "
-        'attach, or train a new release. To replace the model that the cluster has, attach with other_run="replace"'
+        f"{reason}, as when a trainer restarts without its checkpoint. Load one of this run with load_state_dict "
+        'before you attach, or train a new release. To replace the cluster\'s model, attach with other_run="replace"'
     )
 
 
-def hash_of(weights: Weights) -> int:
-    """It has 32 bits, and is never zero."""
-    return xxhash.xxh32_intdigest(weights.tobytes()) or 1
+def hash_of(size: int, excerpt: Weights) -> int:
+    """Its upper half stands for the number of all the weights, and is never zero."""
+    return (xxhash.xxh32_intdigest(size.to_bytes(8)) or 1) << 32 | xxhash.xxh32_intdigest(excerpt.tobytes())
+
+
+def age_of(weights_hash: int, first_hashes: Sequence[int]) -> Age:
+    """A seed draws other weights for another size, so only a hash for the same size shows that these are later."""
+    if weights_hash in first_hashes:
+        return Age.FIRST
+    return Age.LATER if any(first >> 32 == weights_hash >> 32 for first in first_hashes) else Age.UNKNOWN

@@ -11,10 +11,11 @@ import pytest
 def publisher(publisher, monkeypatch):
     """Tests share their cluster, and a mirror refuses a table that still has the rows of a larger or another model.
 
-    test_restarts.py has a publisher of its own, and so the real default for other_run.
+    It also refuses other options than the last test's. test_restarts.py has a publisher of its own, and so both checks.
     """
     for adapter in filter(None, map(sys.modules.get, ["freshet.torch", "freshet.torchrec"])):
         monkeypatch.setitem(adapter.attach.__kwdefaults__, "other_run", "replace")
+        monkeypatch.setattr(adapter.training, "check_unchanged", lambda *_: None)
     for table in publisher._tables.values():
         if not table.dense:
             for ids in publisher._origin(lambda: True).list_ids(table):

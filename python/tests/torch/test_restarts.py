@@ -11,7 +11,7 @@ from torch import nn, optim
 import freshet.torch
 from freshet import Publisher
 from freshet.local import Cluster
-from freshet.succession import Comparison
+from freshet.succession import Age, Comparison
 
 KINDS = {
     "exact": {"format": "fp32"},
@@ -25,9 +25,8 @@ REFUSAL = "restarts without its checkpoint"
 @pytest.fixture(scope="module")
 def cluster():
     tables = [{"name": name, "dimension": 8, **kind} for name, kind in KINDS.items()]
-    tables += [
-        {"name": name, "format": "fp32", "dimension": 8} for name in ("first", "second", "resumed", "small", "bags")
-    ]
+    others = "first", "second", "resumed", "small", "bags", "resized"
+    tables += [{"name": name, "format": "fp32", "dimension": 8} for name in others]
     with Cluster([*tables, {"name": "tower", "format": "fp32", "dense": True}], budget="1Gbps") as cluster:
         yield cluster
 
@@ -49,12 +48,15 @@ class Trainer(nn.Module):
 
     def run(self, steps=0, **options):
         with freshet.torch.attach(self.publisher, self.optimizer, self.modules_by_table, **options):
-            for _ in range(steps):
-                ids = torch.randint(500, (100,))
-                self.optimizer.zero_grad()
-                (self.tower(self.users(ids))[:, 0] - ids % 2).square().mean().backward()
-                self.optimizer.step()
+            self.train_for(steps)
         return copy.deepcopy(self.state_dict())
+
+    def train_for(self, steps):
+        for _ in range(steps):
+            ids = torch.randint(500, (100,))
+            self.optimizer.zero_grad()
+            (self.tower(self.users(ids))[:, 0] - ids % 2).square().mean().backward()
+            self.optimizer.step()
 
     def at_the_origin(self):
         origin = self.publisher._origin(lambda: True)
@@ -88,13 +90,13 @@ def test_other_random_weights_are_refused_and_an_older_checkpoint_is_not(publish
 
 
 @pytest.mark.parametrize("table", KINDS)
-def test_the_first_weights_of_a_fixed_seed_are_refused_unless_they_are_a_checkpoint(publisher, table):
+def test_the_first_weights_of_a_fixed_seed_are_refused_also_from_a_checkpoint(publisher, table):
     untrained = Trainer(publisher, 1, table).run(other_run="replace")
     Trainer(publisher, 1, table).run(50)  # Nothing was lost yet.
     Trainer(publisher, 1, table).expect_refusal("the very weights with which its training began")
     restarted = Trainer(publisher, 1, table)
     restarted.load_state_dict(untrained)
-    restarted.run()
+    restarted.expect_refusal("the very weights with which its training began")
 
 
 @pytest.mark.parametrize("left_out", ["users.weight", "tower.0.weight"])
@@ -132,14 +134,14 @@ def test_fresh_weights_resemble_no_others_though_their_columns_begin_alike():
     random = np.random.default_rng(0)
     for _ in range(1000):
         ours, theirs = (random.standard_normal((2, 200, 8)) + 10 * np.arange(8)).astype(np.float32)
-        assert not Comparison("", 0, ours, ours, theirs, is_as_first=False).resembles()
+        assert not Comparison("", "", 0, ours, ours, theirs, Age.LATER).resembles()
 
 
 def test_weights_that_a_coarser_grid_has_rounded_are_not_taken_for_trained():
     ours = np.random.default_rng(0).standard_normal((100, 8)).astype(np.float32)
     fine, coarse = (np.round(ours / step) * step for step in (2**-8, 2**-3))
-    assert Comparison("", 0, ours, fine, coarse, is_as_first=True, has_grid=True).changes_nothing()
-    assert not Comparison("", 0, ours, fine, coarse + 2**-2, is_as_first=True, has_grid=True).changes_nothing()
+    assert Comparison("", "", 0, ours, fine, coarse, Age.FIRST, has_grid=True).changes_nothing()
+    assert not Comparison("", "", 0, ours, fine, coarse + 2**-2, Age.FIRST, has_grid=True).changes_nothing()
 
 
 def test_every_rank_of_a_sharded_model_tells_a_checkpoint_from_none(cluster, run_two_ranks, tmp_path):
@@ -177,13 +179,12 @@ def test_a_restart_with_other_options_is_refused_before_any_row(publisher):
         return np.frombuffer(row, np.float32)[0]
 
     attach(torch.ones(50, 8), "sum", other_run="replace")
-    with pytest.raises(ValueError, match=r"table 'bags' has mode='mean', and its last trainer had mode='sum'"):
-        attach(torch.zeros(50, 8), "mean")
+    for other_run in "refuse", "replace":
+        with pytest.raises(ValueError, match=r"'bags' has mode='mean', and its last trainer had mode='sum'.*release"):
+            attach(torch.zeros(50, 8), "mean", other_run=other_run)
     assert first_weight() == 1
     attach(torch.full((60, 8), 2.0), "sum")  # A vocabulary may grow.
-    attach(torch.full((60, 8), 3.0), "mean", other_run="replace")
-    attach(torch.full((60, 8), 4.0), "mean")
-    assert first_weight() == 4
+    assert first_weight() == 2
 
 
 def test_a_fixed_seed_is_refused_though_no_mirror_saw_the_run_begin(publisher):
@@ -221,3 +222,71 @@ def test_a_checkpoint_that_was_read_into_the_models_own_state_dict_counts(publis
     dcp.load(state, checkpoint_id=tmp_path, no_dist=True)
     restarted.load_state_dict(state)
     freshet.torch.attach(publisher, [], {"small": restarted}).close()
+
+
+@pytest.mark.parametrize("steps", [0, 20])
+@pytest.mark.parametrize("table", KINDS)
+def test_a_checkpoint_of_another_run_is_refused(publisher, table, steps):
+    other = Trainer(publisher, 2, table).run(steps, other_run="replace")
+    Trainer(publisher, 1, table).run(20, other_run="replace")
+    restarted = Trainer(publisher, 3, table)
+    restarted.load_state_dict(other)
+    restarted.expect_refusal()
+
+
+@pytest.mark.parametrize("rows", [400, 600])
+def test_a_fixed_seed_is_refused_after_a_resize(publisher, rows):
+    def trainer(rows):
+        made = Trainer(publisher, 1)
+        torch.manual_seed(1)
+        made.users = nn.Embedding(rows, 8, sparse=True)
+        made.optimizer, made.modules_by_table = optim.SGD(made.parameters(), lr=0.01), {"resized": made.users}
+        return made
+
+    checkpoint = trainer(500).run(20, other_run="replace", extra_rows="delete")
+    trainer(rows).expect_refusal(extra_rows="delete")
+    restarted = trainer(rows)
+    restarted.load_state_dict(checkpoint | {"users.weight": checkpoint["users.weight"].repeat(2, 1)[:rows]})
+    restarted.run(extra_rows="delete")
+
+
+@pytest.mark.parametrize(("at_first", "at_restart"), [(0, 1), (1, 0), (1, 2)])
+def test_a_fixed_seed_is_refused_after_steps_before_attach(publisher, at_first, at_restart):
+    first, restarted = Trainer(publisher, 1), Trainer(publisher, 1)
+    first.train_for(at_first)
+    checkpoint = first.run(20, other_run="replace")
+    first.run(20)
+    restarted.train_for(at_restart)
+    restarted.expect_refusal()
+    restarted.load_state_dict(checkpoint)
+    restarted.train_for(1)
+    restarted.run()
+
+
+def test_a_trainer_may_go_on_training_between_two_mirrors(publisher):
+    trainer = Trainer(publisher, 1)
+    trainer.run(5, other_run="replace")
+    trainer.train_for(5)
+    trainer.run()
+
+
+def test_the_record_of_an_earlier_run_does_not_speak_for_a_fixed_seed(publisher):
+    checkpoint = Trainer(publisher, 2).run(20, other_run="replace")
+    Trainer(publisher, 1).run(other_run="replace")
+    resumed = Trainer(publisher, 3)
+    resumed.load_state_dict(checkpoint)
+    resumed.run(other_run="replace")
+    Trainer(publisher, 2).expect_refusal()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the live run could have saved the same bytes")
+def test_a_checkpoint_of_another_run_from_the_same_first_weights_is_refused(publisher):
+    other = Trainer(publisher, 1)
+    other.train_for(10)
+    live = Trainer(publisher, 1)
+    torch.manual_seed(5)
+    live.run(20, other_run="replace")
+    restarted = Trainer(publisher, 3)
+    restarted.load_state_dict(copy.deepcopy(other.state_dict()))
+    with pytest.raises(ValueError, match=REFUSAL):
+        restarted.run()

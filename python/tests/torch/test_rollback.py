@@ -6,8 +6,10 @@ import signal
 import subprocess
 import time
 
+import numpy as np
 import pytest
 import torch
+from safetensors.torch import save_file
 from torch import nn
 
 import freshet.torch
@@ -82,28 +84,57 @@ def test_a_rollback_stops_the_mirror_and_restores_a_tower_and_rows_of_an_earlier
             successor.delete("users", [0])
 
 
-def test_a_rollback_brings_back_the_options_of_its_rows(eventually):
-    def train(mode, weight):
-        bag = nn.EmbeddingBag.from_pretrained(torch.full((8, 4), weight), mode=mode)
-        freshet.torch.attach(publisher, [], {"videos": bag}, other_run="replace").close()
+def train_bag(publisher, mode, rows):
+    bag = nn.EmbeddingBag.from_pretrained(torch.full((rows, 4), rows / 8), mode=mode)
+    freshet.torch.attach(publisher, [], {"videos": bag}, other_run="replace").close()
 
+
+@pytest.fixture
+def videos():
     with (
         Cluster([{"name": "videos", "format": "fp32", "dimension": 4}]) as cluster,
         Publisher(cluster.origin_addresses, "trainer") as publisher,
     ):
         reconfigure(cluster, lambda config: config["origin"].update(history="59s"))
-        train("sum", 1.0)
-        summing = next_restore_point()
-        train("mean", 2.0)
-        assert rollback(cluster, "--to", summing)
-        table = publisher.table("videos").name
-        options = publisher._origin(lambda: True).list_receipts([table])[table].options
-        assert freshet.torch.record.unpack(options)["mode"] == "sum"
-        with Reader(cluster.relay_addresses) as reader:
+        yield cluster, publisher
 
-            def sums():
-                with contextlib.suppress(ValueError):  # until the region has heard of the receipt
-                    return freshet.torch.EmbeddingBag(reader, "videos", mode="sum")(torch.arange(8)[None]).eq(8).all()
-                return False
 
-            eventually(sums)
+def test_a_rollback_brings_back_the_options_of_its_rows(videos, eventually):
+    cluster, publisher = videos
+    train_bag(publisher, "sum", 8)
+    smaller = next_restore_point()
+    train_bag(publisher, "sum", 16)
+    assert rollback(cluster, "--to", smaller)
+    table = publisher.table("videos").name
+    options = publisher._origin(lambda: True).list_receipts([table])[table].options
+    assert freshet.torch.record.unpack(options)["num_embeddings"] == 8
+    with Reader(cluster.relay_addresses) as reader:
+
+        def sums():
+            with contextlib.suppress(ValueError):  # until the region has heard of the receipt
+                bag = freshet.torch.stand_in(reader, "videos", nn.EmbeddingBag(8, 4, mode="sum"))
+                return bag(torch.arange(8)[None]).eq(8).all()
+            return False
+
+        eventually(sums)
+
+
+def test_neither_a_rollback_nor_an_export_brings_rows_with_other_options(videos, tmp_path):
+    """The import of a checkpoint, which has no options, is the only way to others."""
+
+    def run(command, *arguments):
+        arguments = ["freshet", command, "--config", cluster.config, *arguments]
+        return subprocess.run(arguments, check=False, capture_output=True, text=True)
+
+    cluster, publisher = videos
+    train_bag(publisher, "sum", 8)
+    assert not run("export", tmp_path / "summing").returncode
+    summing = next_restore_point()
+    save_file({"videos": torch.zeros(8, 4)}, tmp_path / "model.safetensors")
+    assert not run("import", tmp_path / "model.safetensors").returncode
+    train_bag(publisher, "mean", 16)
+    for refused in run("import", tmp_path / "summing"), run("rollback", "--to", summing, "--force"):
+        assert 'trained with mode="sum" in place of "mean"' in refused.stderr
+        assert refused.returncode
+    rows = publisher._origin(lambda: True).read(publisher.table("videos"), np.arange(16, dtype=np.uint64))
+    assert b"".join(rows) == np.full((16, 4), 2, np.float32).tobytes()

@@ -115,6 +115,58 @@ def test_the_least_noise_on_one_weight_is_not_published(attach, largest, way, ta
             assert mirror._sender.wait(mirror._sender.ask_for_round(), lambda: 60)
 
 
+UNCOUNTED = {
+    "numpy": lambda weight: held(weight.detach().numpy()[2000:]),
+    "older_alias": lambda weight: held(weight.data[2000:]),
+    "compiled": lambda weight: torch.compile(lambda amount: weight.data[2000].add_(amount), backend="aot_eager"),
+}
+
+
+@pytest.mark.parametrize("way", UNCOUNTED)
+@pytest.mark.parametrize("through_the_step", [False, True])
+@pytest.mark.parametrize("copied_by", ["sweep", "momentum"])
+def test_noise_on_a_row_that_no_step_has_trained_is_not_published(
+    attach, largest, monkeypatch, way, through_the_step, copied_by
+):
+    monkeypatch.setattr("freshet.mirror._SWEEP_PERIOD", 1e9)
+    model = Model()
+    model.optimizer = optim.SGD(model.parameters(), lr=0, momentum=0.9 if copied_by == "momentum" else 0)
+    add = UNCOUNTED[way](model.items.weight)
+    with refused(mirror := attach(model), largest, "items"):
+        model.update(2)
+        for step in range(4):
+            if step == 2:  # The sweep comes to the row only after the noise has begun.
+                monkeypatch.setattr("freshet.mirror._SWEEP_PERIOD", 1e-9)
+                monkeypatch.setattr("freshet.mirror._LONGEST_SWEEP", 1e-9)
+            add(1e-30)
+            model.optimizer.zero_grad()
+            model().backward()
+            if through_the_step:
+                model.optimizer.step()
+            add(-1e-30)
+            if not through_the_step:
+                model.optimizer.step()
+            assert mirror._sender.wait(mirror._sender.ask_for_round(), lambda: 60)
+
+
+@pytest.mark.parametrize("declared_by", ["block", "mark", "flush"])
+def test_a_declared_edit_of_a_row_that_no_step_has_trained_passes_the_sweep(attach, largest, monkeypatch, declared_by):
+    monkeypatch.setattr("freshet.mirror._SWEEP_PERIOD", 1e-9)
+    monkeypatch.setattr("freshet.mirror._LONGEST_SWEEP", 1e-9)
+    model = Model()
+    add = UNCOUNTED["numpy"](model.items.weight)
+    with attach(model) as mirror:
+        model.update(2)
+        with mirror.step() if declared_by == "block" else contextlib.nullcontext():
+            add(1)
+        if declared_by == "mark":
+            mirror.mark("items")
+        if declared_by == "flush":
+            mirror.flush()
+        model.update(3)
+    assert max(largest) == 1
+
+
 @pytest.mark.parametrize("way", ["in_place", "data", "assigned", "older_alias"])
 def test_writes_that_leave_the_values_as_they_were_are_counted(attach, largest, way):
     model = Model()

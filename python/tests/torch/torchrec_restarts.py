@@ -53,6 +53,11 @@ def restart(publisher, case):
             with pytest.raises(ValueError, match="restarts without its checkpoint"):
                 freshet.torchrec.attach(publisher, new_model(case, seed), TABLES, extra_rows="delete")
         train(publisher, restarted, case, [])
+    warmed_up = new_model(case, 1)
+    output_of(warmed_up, case, 0, apart=2**55 if case.raw_ids else 1).square().mean().backward()
+    train(publisher, trained, case, range(12, 18))
+    with pytest.raises(ValueError, match="restarts without its checkpoint"):
+        freshet.torchrec.attach(publisher, warmed_up, TABLES, extra_rows="delete")
 
 
 def refuse_pending_decay(publisher):

@@ -52,7 +52,7 @@ class _AsStepped:
     def is_edited(self) -> bool:
         if self.counter.count() > self.writes or self.tensor.shape != self.shape:
             return True
-        if self.values is None or not _is_readable(self.tensor):
+        if self.values is None or not is_readable(self.tensor):
             return False
         now = self.tensor.detach() if self.rows is None else _copy(self.tensor, self.rows)
         return not same_bits(now.to(self.values), self.values)
@@ -71,7 +71,7 @@ class _AsFlushed:
     checksum: int
 
     def is_edited(self) -> bool:
-        is_comparable = _is_readable(self.tensor) and self.tensor.dtype == self.dtype
+        is_comparable = is_readable(self.tensor) and self.tensor.dtype == self.dtype
         return is_comparable and checksum(self.tensor) != self.checksum
 
     def as_of_now(self) -> "_AsFlushed":
@@ -139,15 +139,24 @@ class Edits:
         self._counters = {}
 
 
+def undeclared_edit(table: str) -> ValueError:
+    return ValueError(
+        f"the weights of table {table!r} were edited between two updates, or in rows that no step has trained, and the "
+        "mirror cannot tell whether that is meant to stay, as a clamp is, or is noise for one pass: put each update "
+        "inside `with mirror.step():`, or call mirror.mark(table) after an edit that stays. If no training pass "
+        'ever runs on weights that must not be served, attach with edits="publish"'
+    )
+
+
 def _as_stepped(watched: Watched, counter: WriteCounter) -> _AsStepped:
     table, tensor, rows = watched
-    has_values = _is_readable(tensor) and (rows is None or len(rows) > 0)
+    has_values = is_readable(tensor) and (rows is None or len(rows) > 0)
     values = _copy(tensor, rows) if has_values else None
     return _AsStepped(table, tensor, rows, counter, counter.count(), values, tensor.shape)
 
 
 def _as_flushed(table: str, tensor: torch.Tensor) -> _AsFlushed:
-    return _AsFlushed(table, tensor, tensor.dtype, checksum(tensor) if _is_readable(tensor) else 0)
+    return _AsFlushed(table, tensor, tensor.dtype, checksum(tensor) if is_readable(tensor) else 0)
 
 
 def _copy(tensor: torch.Tensor, rows: torch.Tensor | None) -> torch.Tensor:
@@ -160,6 +169,6 @@ def _copy(tensor: torch.Tensor, rows: torch.Tensor | None) -> torch.Tensor:
     return torch.index_select(tensor, 0, rows, out=rows_like(tensor, len(rows)))
 
 
-def _is_readable(tensor: torch.Tensor) -> bool:
+def is_readable(tensor: torch.Tensor) -> bool:
     """One that has become sharded or sparse, or has been freed, is refused by the next safe moment."""
     return is_plain(tensor) and not tensor.is_meta and tensor.numel() > 0 and tensor.untyped_storage().nbytes() > 0

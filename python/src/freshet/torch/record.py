@@ -63,7 +63,7 @@ def check_unchanged(record: Record, earlier: Mapping[str, bytes]) -> None:
         if difference := _difference(ours, unpack(options), "its last trainer had"):
             raise ValueError(
                 f"the module for table {name!r} has {difference}, so running rankers would score its rows wrongly: "
-                'build it as before, or train a new release. If no ranker is running, attach with other_run="replace"'
+                "build it as before, or train it as a new release, which `freshet release create` makes"
             )
 
 

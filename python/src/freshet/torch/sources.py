@@ -22,10 +22,12 @@ from freshet.succession import Part
 from freshet.table import MAX_LAYER_BYTES, Table
 from freshet.torch.checkpoints import is_loaded, loaded_parameters
 from freshet.torch.copies import Constant, LayersSnapshot, copy_range, copy_rows, reshaped
+from freshet.torch.edits import undeclared_edit
 from freshet.torch.layout import Layout, LayoutRow, check_not_gathered, check_plain
 from freshet.torch.modes import check_one_mode, is_in_eval
 from freshet.torch.record import Facts, Record, options_of
 from freshet.torch.rounding import check_exact
+from freshet.torch.row_sums import RowSums
 from freshet.torch.unsaved import UnsavedBuffers
 from freshet.torch.writes import address_of, writes_to
 
@@ -140,7 +142,7 @@ class Matrix:
     def copy_whole(self, room: int) -> list[Copy]:
         if not self.is_small() or not 0 < self.rows == self._unread or self._rows_in(room) < self.rows:
             return []
-        copy = copy_range(self._weight, 0, self.rows)
+        copy = self._copy_range(0, self.rows)
         self._recent, self._unread, self._deferred = [], 0, None
         self._unread_laps, self._deferred_laps = Laps(), Laps()
         return [copy]
@@ -168,7 +170,7 @@ class Matrix:
             count = min(self._unread, self.rows - self._cursor, chunk, self._rows_in(room))
             if count <= 0:
                 return copies
-            copies.append(copy_range(self._weight, self._cursor, count))
+            copies.append(self._copy_range(self._cursor, count))
             room -= copies[-1].size
             self._cursor = (self._cursor + count) % self.rows
             self._unread -= count
@@ -210,7 +212,15 @@ class Matrix:
         return ids.to(self._weight.device).clamp(0, self.rows - 1)
 
     def _copy_rows(self, ids: torch.Tensor) -> Copy:
+        self._check_rows(ids)
         return copy_rows(self._weight, ids)
+
+    def _copy_range(self, first: int, count: int) -> Copy:
+        self._check_rows(slice(first, first + count))
+        return copy_range(self._weight, first, count)
+
+    def _check_rows(self, rows: torch.Tensor | slice) -> None:
+        """Raises ValueError if rows that are about to be copied must not be."""
 
     def _rows_in(self, room: int) -> int:
         empty = size_of_copy(0, self.table.dimension)
@@ -224,6 +234,9 @@ class EmbeddingRows(Matrix):
         self.module = module
         self._what = f"the module for table {table.name!r}"
         self._checked: list[torch.Tensor] = []  # the module's tensors at the last look
+        self.sums = RowSums()
+        #: Whether rows are being copied without the trainer's word, and so must be as steps have left them.
+        self.checks_sums = False
         super().__init__(table, self._find_weight())
         self.options = options_of(module)
         self.is_loaded = is_loaded(module)
@@ -254,6 +267,11 @@ class EmbeddingRows(Matrix):
             self.rows = len(weight)
             self.mark_all()
         self.notice_edits()
+
+    def _check_rows(self, rows: torch.Tensor | slice) -> None:
+        weight = self.module._parameters.get("weight")
+        if self.checks_sums and weight is not None and self.sums.differ(weight, rows):
+            raise undeclared_edit(self.table.name)
 
     def _find_weight(self) -> torch.Tensor:
         _check_embedding(self.module, self._what)
@@ -295,12 +313,12 @@ class Layers:
     def tensors(self) -> list[torch.Tensor]:
         return Layout(self.module, self._mirrored).tensors
 
-    def unloaded_parts(self) -> list[Part]:
+    def parts(self) -> list[Part]:
         loaded, parts, end = loaded_parameters(self.module), [], 0
         for name, tensor in Layout(self.module, self._mirrored).by_name().items():
             start, end = end, end + tensor.numel()
-            if isinstance(tensor, nn.Parameter) and id(tensor) not in loaded and start < end:
-                parts.append(Part(name, slice(start, end)))
+            if isinstance(tensor, nn.Parameter) and start < end:
+                parts.append(Part(name, slice(start, end), id(tensor) in loaded))
         return parts
 
     def snapshot(self) -> LayersSnapshot:

@@ -21,7 +21,8 @@ from freshet.mirror import Mirror, RowSource, TowerSource
 from freshet.publisher import Publisher
 from freshet.sender import ExpiredRows, ExtraRows, OnPublished, Options, OtherRun, UndeclaredEdits
 from freshet.torch import moments
-from freshet.torch.edits import Edits, Watched
+from freshet.torch.early_steps import attaching
+from freshet.torch.edits import Edits, Watched, is_readable, undeclared_edit
 from freshet.torch.holders import Holders, IdleModules
 from freshet.torch.record import check_unchanged, pack_all
 from freshet.torch.sources import (
@@ -78,7 +79,7 @@ def attach(
     that it lacks wait until they change, or for a flush. If the origin has rows beyond the end of an embedding,
     extra_rows says whether to "refuse" with a ValueError, to "delete" them or to "keep" them.
     Weights that nothing shows to be from the same run as the origin's are a ValueError, unless other_run is "replace".
-    The same goes for an embedding with other options than its last trainer's, such as another mode.
+    An embedding with other options than its last trainer's, such as another mode, always is: train a new release.
     A change of a tower's buffer that is not persistent raises too, unless unpublished lists it, as "tower.steps".
 
     Rows are rounded to their table's grid from the module's own weights. on_published is called, on the mirror's
@@ -128,7 +129,7 @@ class OptimizerMirror(Mirror):
         share = Share(
             tables,
             lambda earlier: pack_all(record_of(embeddings), earlier),
-            functools.partial(check_unchanged, record_of(embeddings)) if options.other_run == "refuse" else None,
+            functools.partial(check_unchanged, record_of(embeddings)),
         )
         super().__init__(publisher, embeddings, towers, Streams(self._tensors), watchdog, share, options)
         self._listed = optimizers
@@ -213,6 +214,17 @@ class OptimizerMirror(Mirror):
         with self._in_order():
             self._edits.watch_from_step(weights, stepped)
             self._buffer_edits.watch_from_step(buffers, None)
+            compared_whole = {each.table for each in weights if each.rows is None}
+            self._update_sums([source for source in self._rows if source.table.name not in compared_whole])
+
+    def _update_sums(self, sources: list[EmbeddingRows]) -> None:
+        for source in sources if self._options.edits == "refuse" else []:
+            if (weight := source.module._parameters.get("weight")) is not None and is_readable(weight):
+                source.sums.update(weight)
+
+    def _forget_sums(self) -> None:
+        for source in self._rows:
+            source.sums.forget()
 
     def before_forward(self, module: nn.Module, is_training: bool) -> None:
         if threading.get_ident() != self._trainer:
@@ -254,17 +266,12 @@ class OptimizerMirror(Mirror):
         with self._in_order():
             edited = self._edits.end_watch()
         if edited and self._options.edits == "refuse":
-            self._refuse(
-                f"the weights of table {edited[0]!r} were edited between two updates, and the mirror cannot tell "
-                "whether that is meant to stay, as a clamp is, or is noise for one pass: put each update inside "
-                "`with mirror.step():`, or call mirror.mark(table) after an edit that stays. If no training pass "
-                'ever runs on weights that must not be served, attach with edits="publish"'
-            )
+            self._refuse(undeclared_edit(edited[0]))
         for source in self._rows:
             if source.table.name in edited:
                 source.mark_all()
         self._edits.forget()
-        self._safe_moment()
+        self._copy_as_stepped()
 
     def _before_evaluation(self, module: nn.Module) -> None:
         """An evaluation may run on other weights, such as a moving average. Only those of the step are copied."""
@@ -278,12 +285,22 @@ class OptimizerMirror(Mirror):
         with self._in_order():
             if self._edits.edited_tables() or self._buffer_edits.edited_tables():
                 return
-        self._safe_moment()
+        self._copy_as_stepped()
         if self._sender.uncopied_since:  # A large table takes many safe moments.
             self._evaluation_due, self._stepped_tensors = due, self._tensors()
 
-    def _refuse(self, reason: str) -> None:
-        self._sender.fail(ValueError(reason))
+    def _copy_as_stepped(self) -> None:
+        """A safe moment that the trainer has not declared."""
+        try:
+            for source in self._rows:
+                source.checks_sums = True
+            self._safe_moment()
+        finally:
+            for source in self._rows:
+                source.checks_sums = False
+
+    def _refuse(self, refusal: ValueError) -> None:
+        self._sender.fail(refusal)
         self._check()
 
     @contextlib.contextmanager
@@ -342,10 +359,11 @@ class OptimizerMirror(Mirror):
         if not self._can_use_the_device() or not self._has_stepped_tensors():
             return False
         if optimizer := moments.running_optimizer(self._trainer):
-            self._refuse(
+            reason = (
                 f"{optimizer} runs the model inside its step, so the mirror cannot tell where an update of "
                 f"{sorted(self._tables)} ends: put each update inside `with mirror.step():`"
             )
+            self._refuse(ValueError(reason))
         return True
 
     def _mark_rows(self, optimizer: Optimizer) -> list[EmbeddingRows]:
@@ -365,10 +383,17 @@ class OptimizerMirror(Mirror):
             if is_plain and gradient is not None and _moves_only_its_rows(gradient, optimizer, group):
                 source.mark(gradient._indices()[0])
                 source.accept_one_edit()
+                source.sums.note_step(gradient._indices()[0])
             else:
                 source.mark_all()
+                source.sums.forget()
         self._stepped_in_block.update(moved)
         return moved
+
+    def _start(self, *, was_stepped: bool = False) -> None:
+        groups = [group for optimizer in self._listed for group in optimizer.param_groups]
+        with attaching([*self._tensors(), *(weight for group in groups for weight in group["params"])]) as is_heard:
+            super()._start(was_stepped=was_stepped or is_heard)
 
     def _install_hooks(self) -> None:
         self._hooks.enter_context(self._holders.listening())
@@ -376,6 +401,7 @@ class OptimizerMirror(Mirror):
         self._hooks.callback(moments.stop_listening, self)
         self._hooks.callback(self._unhook_gradients, keep=set())
         self._hooks.callback(self._edits.close)
+        self._hooks.callback(self._forget_sums)
         self._hooks.callback(self._buffer_edits.close)
         self._hook_gradients()
         if self._has_no_optimizer:
@@ -406,6 +432,7 @@ class OptimizerMirror(Mirror):
         for source in self._rows:
             if source not in self._stepped_in_block:  # An update by hand, or a CUDA graph, may have moved any row.
                 source.mark_all()
+        self._forget_sums()
         if self._is_mid_update():
             with self._in_order():
                 self._edits.declare(self._tables)
@@ -413,12 +440,17 @@ class OptimizerMirror(Mirror):
             self._edits.forget()
 
     def _declare_edits(self, table: str) -> None:
+        marked = [source for source in self._rows if source.table.name == table]
+        for source in marked:
+            source.sums.forget()
         if self._can_use_the_device():
             with self._in_order():
                 self._edits.declare([table])
+                self._update_sums(marked if self._steppers else [])
 
     def _copy_everything(self, seconds_left: Callable[[], float]) -> bool:
         self._in_step = False  # A flush is the trainer's word that the model is whole, even after a step has raised.
+        self._forget_sums()
         copied = super()._copy_everything(seconds_left)
         with self._in_order():
             self._edits.watch_from_flush(self._watched([])[0])
@@ -483,7 +515,7 @@ class OptimizerMirror(Mirror):
     def _watched(self, moved: list[EmbeddingRows]) -> tuple[list[Watched], list[Watched]]:
         """The weights, and the towers' buffers. Of an embedding, only the rows that the step has moved are compared."""
         weights = [
-            Watched(source.table.name, tensor, _rows_of_gradient(source, tensor) if source in moved else _NO_ROWS)
+            Watched(source.table.name, tensor, _rows_to_compare(source, tensor, has_moved=source in moved))
             for source in self._rows
             for tensor in source.tensors()
         ]
@@ -527,8 +559,12 @@ def _renorms(module: nn.Module) -> bool:
     return is_embedding and module.max_norm is not None and isinstance(module._parameters.get("weight"), nn.Parameter)
 
 
-def _rows_of_gradient(source: EmbeddingRows, tensor: torch.Tensor) -> torch.Tensor | None:
+def _rows_to_compare(source: EmbeddingRows, tensor: torch.Tensor, *, has_moved: bool) -> torch.Tensor | None:
     """None stands for all. If a hook has cleared the gradient, nothing says that a large table's would fit."""
+    if parametrize.is_parametrized(source.module):  # Its rows are computed, so they have no sums.
+        return None
+    if not has_moved:
+        return _NO_ROWS
     gradient = tensor.grad if tensor.is_leaf else None
     if gradient is None or (gradient.is_sparse and not gradient._nnz()):
         return None if source.is_small() else _NO_ROWS

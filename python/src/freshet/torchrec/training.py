@@ -23,6 +23,7 @@ from freshet.sender import ExpiredRows, ExtraRows, OnPublished, Options, OtherRu
 from freshet.table import Table
 from freshet.torch.holders import Holders
 from freshet.torch.moments import untraced
+from freshet.torch.early_steps import attaching, note_stepped
 from freshet.torch.record import Facts, check_unchanged, pack_all
 from freshet.torch.sources import Layers, tensors_of, track_layers
 from freshet.torch.streams import Streams
@@ -86,7 +87,8 @@ def attach(
         mirror: Mirror = _mirror_sharded(
             publisher, model, sources, options, any_column_order=any_column_order, round_towers=round_towers
         )
-        mirror._start()
+        with attaching(model.parameters()) as was_stepped:
+            mirror._start(was_stepped=was_stepped)
         _leave_tracker(model.get_delta_tracker())
         return mirror
     if not isinstance(model, nn.Module) or _has_sharded_parts(model):
@@ -143,7 +145,7 @@ def _mirror_sharded(
     share = Share(
         list(sources),
         functools.partial(pack_all, trained_with),
-        functools.partial(check_unchanged, trained_with) if options.other_run == "refuse" else None,
+        functools.partial(check_unchanged, trained_with),
         model._env.rank,
         model._env.world_size,
     )
@@ -195,6 +197,13 @@ class ShardedMirror(Mirror):
             if each.table.name == name_in(self._release, table):
                 each.mark_all()
                 self._note_change()
+
+    def _start(self, *, was_stepped: bool = False) -> None:
+        """A fused kernel steps with no optimizer, but counts its lookups."""
+        kernels = [kernel.module.emb_module for kernel in self._kernels]
+        note_stepped(kernel for kernel in kernels if getattr(kernel, "step", 0))
+        with attaching(kernels) as has_looked_up:
+            super()._start(was_stepped=was_stepped or has_looked_up)
 
     def _install_hooks(self) -> None:
         self._hooks.enter_context(self._holders.listening())
