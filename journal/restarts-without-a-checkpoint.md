@@ -16,7 +16,7 @@ These were reasoned about. Only the last was built.
 | Accept only what `load_state_dict` has set | It needs no statistics, but refuses `from_pretrained`, `copy_`, a pickled model and a load in place. |
 | Recognise an initialiser's work | Models call `normal_` themselves as often as they call `nn.init`. |
 | Only a test of resemblance | A trainer with a fixed seed draws the run's first weights again, which resemble the trained ones closely. A tower of nine weights can show no resemblance. |
-| **A load that was heard; or else a resemblance, in weights that are not the run's first** | Chosen. |
+| **A load that was heard; or else a resemblance, in weights that are not the run's first** | Chosen, and [tightened](#a-load-is-no-proof) later. |
 
 - **Resemblance** is a sign test. It pairs rows, and asks of each column which row is larger. Weights that are drawn alike for every row agree with any others half the time, whatever the scale, the rounding or the columns' means. Its one constant is the chance of a false acceptance, and is not tuned to a model.
   Pairing neighbouring columns would be fooled by a column that always begins at 1.
@@ -25,7 +25,33 @@ These were reasoned about. Only the last was built.
 - **Raw ids.** A new model has only its shared row, which under a fixed seed may equal the origin's. The first version took that for "nothing changes", and `extra_rows="delete"` would then have emptied the table. A shared row now proves nothing while the shard has other rows.
 - **Each parameter of a tower** is judged alone, so that a pretrained encoder does not speak for a random head. A part under 1,024 weights may lean on another.
 
-**What it leaves.** `load_state_dict` is taken at its word, even for another run's checkpoint. [Bug 720](bugs/720-random-weights-pass-for-a-checkpoint.md) has narrowed both kinds of evidence. A fixed seed is not recognised after a change of the table's size, or if the trainer has taken steps before `attach`.
-A trainer that loads by `copy_` the very checkpoint with which it first attached is refused: it cannot be told from one with a fixed seed.
+## A load is no proof
+
+The first rule took `load_state_dict` at its word, and a hash that differed from the recorded one as proof of training. Both let wrong weights in ([760](bugs/760-wrong-weights-replace-the-model.md)). Now:
+
+- **Loaded weights are compared too.** They are refused if 512 votes or more show no resemblance, in a table or in all together, or if they are the run's first. Votes are pooled by table, since a sound checkpoint must not fail for one bias that has wandered.
+- **A hash proves a later age only in the setting in which it was taken.** Its upper half now stands for the table's size and its last import. A run that begins with loaded or stepped weights voids the earlier run's hash. Only a table that would change can vouch for another.
+- **Steps before the first `attach` are heard,** from optimizers and from the count of a fused kernel. Such weights must have been loaded.
+
+| option, reasoned about | why not |
+|---|---|
+| Accept only `load_state_dict` | It is the simplest rule, and would close the last two cases below. It refuses every restart by `copy_`, which is also how a vocabulary is grown. |
+| Hash the leading rows, or their signs, so that a resize does not matter | Leading rows may never be trained, and signs hardly change, so sound checkpoints would be refused. |
+| A run's id in the `_metadata` of a `state_dict` | It would tell two runs of one seed apart, but only for `torch.save`, and only for checkpoints that were saved under a mirror. Not built. |
+
+## What no evidence is left of
+
+The origin has the live weights W, and a hash of the first ones. The trainer has weights C, and knows whether `load_state_dict` set them. In each pair of worlds all four are equal, and one world is a restart that must work.
+
+| the restart that must work | the one that should be refused |
+|---|---|
+| The live run passed through C, saved it, and went on to W. | The live run went to W by another way. C is from another run with the same first weights, or is too small to show that it had others. |
+| The run began with a load of C, which was trained elsewhere, and has saved nothing since. | The run began with a load of C, which is untrained, and its later checkpoints were forgotten. |
+| The run saved C after one step, and the trainer has read it by `copy_`. | The trainer has drawn its seed's weights, and made that step by hand, in compiled code, or before it imported `freshet.torch`. |
+| The run began with random weights F, and C is a checkpoint that was read by `copy_`. | F was a checkpoint that was read by `copy_`, and C is the seed from which F was trained. |
+
+The first two hold for any checkpoint that has only tensors. The last two hold while `copy_` is a supported way to load. The first and the last have expected failures.
+
+**What it costs.** A checkpoint so old that it no longer resembles the live weights is refused, and needs `other_run="replace"`. So is a restart from the very weights with which the run first attached, unless it loaded them then too.
 
 **Tests.** `test_restarts.py`. Other tests attach unrelated models to the tables of a shared cluster, so their `publisher` fixture makes `"replace"` the default.

@@ -25,7 +25,9 @@ No guess can be right. One loop adds noise, steps and takes the noise off. Anoth
 
 **Deleted:** `samples.py`, and the holding back of doubted copies in the sender.
 
-**What it cannot see.** An uncounted write to a row that the step's gradient did not reach, which the sweep then takes for a lasting edit. A false declaration. Noise that goes on after a pass has begun and stays through the next pass, which is then what the trainer trains on.
+**Other rows** than the gradient's have [checksums](bugs/761-noise-on-untrained-rows.md).
+
+**What it cannot see.** A false declaration. Noise that goes on after a pass has begun and stays through the next pass, which is then what the trainer trains on.
 
 ## Cost
 

@@ -4,7 +4,7 @@ The mirror opens its tables before its first row, and asks for their receipts on
 model had at attach. A table that the ranks of a sharded model share gets its receipt when the last of them has asked.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from freshet.origin import OriginReader
@@ -20,7 +20,7 @@ class Share(NamedTuple):
     #: Given the options in each table's receipt, returns those that it should have now. The mirror's thread calls it.
     options: Callable[[Mapping[str, bytes]], dict[str, bytes]]
     #: Given the same at attach, raises ValueError if the model is unlike them.
-    check_options: Callable[[Mapping[str, bytes]], None]
+    check_options: Callable[[OriginReader, Mapping[str, bytes]], None]
     rank: int = 0
     ranks: int = 1
 
@@ -45,11 +45,11 @@ class FirstPublish:
 
     def look(self) -> None:
         self._found = self._origin.list_receipts(self._tables)
-        self._share.check_options(self._found_options())
+        self._share.check_options(self._origin, self._found_options())
 
-    def first_weights(self, table: str) -> Sequence[int]:
-        """What the ranks have recorded of the weights with which the table's training began."""
-        return self._found[table].first_weights
+    def found(self, table: str) -> Receipt:
+        """Its receipt as it was before attach."""
+        return self._found[table]
 
     def begin(self, first_weights: Mapping[str, int], *, with_rows: bool) -> None:
         """first_weights has hashes for some of the tables whose training begins now.

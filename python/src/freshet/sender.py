@@ -381,8 +381,9 @@ class Sender:
         first_weights: dict[str, int] = {}
         hashed = 0
         for excerpt in excerpts:
-            table, weights_hash, found = excerpt.table.name, hash_of(excerpt.size, excerpt.weights()), []
-            recorded = self._first_publish.first_weights(table)
+            table, found = excerpt.table.name, []
+            receipt = self._first_publish.found(table)
+            weights_hash, recorded = hash_of(excerpt.weights(), excerpt.size, receipt.imported), receipt.first_weights
             if self._options.other_run == "refuse":
                 age = age_of(weights_hash, recorded)
                 found = list(excerpt.compare(self._origin, self._publisher.grid(table), age))

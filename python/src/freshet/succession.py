@@ -111,7 +111,7 @@ def check_same_run(comparisons: Sequence[Comparison], *, was_stepped: bool) -> N
     for each in sorted(unproven, key=lambda each: -each.size):
         if each.size >= _SMALL or len(unproven) == len(others):
             raise _other_run(each.what)
-    later = [each for each in comparisons if each.age is Age.LATER and each.resembles()]
+    later = [each for each in changing if each.age is Age.LATER and each.resembles()]
     for each in others:
         if each.age is Age.FIRST or was_stepped or all(other.is_loaded for other in later):
             raise _untrained(each.what)
@@ -148,13 +148,14 @@ def _refusal(reason: str) -> ValueError:
     )
 
 
-def hash_of(size: int, excerpt: Weights) -> int:
-    """Its upper half stands for the number of all the weights, and is never zero."""
-    return (xxhash.xxh32_intdigest(size.to_bytes(8)) or 1) << 32 | xxhash.xxh32_intdigest(excerpt.tobytes())
+def hash_of(excerpt: Weights, size: int, last_import: int) -> int:
+    """Its upper half, which is never zero, stands for the number of all the weights and the table's last import."""
+    setting = xxhash.xxh32_intdigest(size.to_bytes(8) + last_import.to_bytes(8)) or 1
+    return setting << 32 | xxhash.xxh32_intdigest(excerpt.tobytes())
 
 
 def age_of(weights_hash: int, first_hashes: Sequence[int]) -> Age:
-    """A seed draws other weights for another size, so only a hash for the same size shows that these are later."""
-    if weights_hash in first_hashes:
+    """A seed draws other weights for another size, and an import may bring another run. Neither has a first hash."""
+    if any(first % 2**32 == weights_hash % 2**32 for first in first_hashes):
         return Age.FIRST
     return Age.LATER if any(first >> 32 == weights_hash >> 32 for first in first_hashes) else Age.UNKNOWN

@@ -15,7 +15,7 @@ def publisher(publisher, monkeypatch):
     """
     for adapter in filter(None, map(sys.modules.get, ["freshet.torch", "freshet.torchrec"])):
         monkeypatch.setitem(adapter.attach.__kwdefaults__, "other_run", "replace")
-        monkeypatch.setattr(adapter.training, "check_unchanged", lambda *_: None)
+        monkeypatch.setattr("freshet.torch.earlier_options.check_unchanged", lambda *_: None)
     for table in publisher._tables.values():
         if not table.dense:
             for ids in publisher._origin(lambda: True).list_ids(table):

@@ -21,10 +21,11 @@ from freshet.mirror import Mirror, RowSource, TowerSource
 from freshet.publisher import Publisher
 from freshet.sender import ExpiredRows, ExtraRows, OnPublished, Options, OtherRun, UndeclaredEdits
 from freshet.torch import moments
+from freshet.torch.earlier_options import check_options
 from freshet.torch.early_steps import attaching
 from freshet.torch.edits import Edits, Watched, is_readable, undeclared_edit
 from freshet.torch.holders import Holders, IdleModules
-from freshet.torch.record import check_unchanged, pack_all
+from freshet.torch.record import pack_all
 from freshet.torch.sources import (
     EmbeddingRows,
     Layers,
@@ -129,7 +130,7 @@ class OptimizerMirror(Mirror):
         share = Share(
             tables,
             lambda earlier: pack_all(record_of(embeddings), earlier),
-            functools.partial(check_unchanged, record_of(embeddings)),
+            functools.partial(check_options, record_of(embeddings), tables, publisher._partitions),
         )
         super().__init__(publisher, embeddings, towers, Streams(self._tensors), watchdog, share, options)
         self._listed = optimizers

@@ -23,8 +23,9 @@ from freshet.sender import ExpiredRows, ExtraRows, OnPublished, Options, OtherRu
 from freshet.table import Table
 from freshet.torch.holders import Holders
 from freshet.torch.moments import untraced
+from freshet.torch.earlier_options import check_options
 from freshet.torch.early_steps import attaching, note_stepped
-from freshet.torch.record import Facts, check_unchanged, pack_all
+from freshet.torch.record import Facts, pack_all
 from freshet.torch.sources import Layers, tensors_of, track_layers
 from freshet.torch.streams import Streams
 from freshet.torch.unsaved import leave_out
@@ -145,7 +146,7 @@ def _mirror_sharded(
     share = Share(
         list(sources),
         functools.partial(pack_all, trained_with),
-        functools.partial(check_unchanged, trained_with),
+        functools.partial(check_options, trained_with, list(sources), publisher._partitions),
         model._env.rank,
         model._env.world_size,
     )

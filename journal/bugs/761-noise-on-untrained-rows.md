@@ -1,0 +1,17 @@
+# Noise on rows that no step had trained was published
+
+**Fixed.** [The search for edits](../undeclared-edits.md) compared only the rows of a step's gradient. A write through NumPy or an old `.data` to another row went out with the sweep, or with the whole table under momentum.
+
+**The rule.** A pass copies a row only as steps and declared edits have left it. Each row has a checksum, which a step renews for the rows that it has moved. Every copy at a pass is checked against it ([row_sums.py](../../python/src/freshet/torch/row_sums.py)).
+
+| option | outcome |
+|---|---|
+| Compare the whole table at each step | Not built. Its cost grows with the table, and not with the batch. |
+| Compare, from the step to the pass, the rows that the sweep will take next | Not built. It misses noise that began earlier and stays on through each step. |
+| Have the sender refuse a swept row whose fingerprint has changed | Not built. Marks merge with the sweep's, and rows of a backlog would go unchecked. |
+| **A checksum for each row, on the device** | Chosen. |
+
+- **Compiled code.** The test's compiled write was refused before the fix too, since that backend's write is counted.
+- **What changes.** An uncounted write to an untrained row raises even within an update. It looks just like noise that is put on again after each step.
+- **Where any row may have moved,** the step renews all checksums: under momentum, weight decay and `max_norm`, and after a counted write within the update. A table with a dense gradient is compared whole, and needs none. Nor do blocks or `edits="publish"`.
+- **Tests.** `test_noise_on_a_row_that_no_step_has_trained_is_not_published`, `test_a_declared_edit_of_a_row_that_no_step_has_trained_passes_the_sweep`.
