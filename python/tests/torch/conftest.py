@@ -34,7 +34,7 @@ def run_two_ranks():
         with contextlib.ExitStack() as stack:
             ranks = []
             for rank in "01":
-                command = [sys.executable, Path(__file__).with_name(script), rank, *arguments]
+                command = [sys.executable, *map(Path(__file__).with_name, ("run_rank.py", script)), rank, *arguments]
                 ranks.append(stack.enter_context(subprocess.Popen(command, env=loopback)))
                 stack.callback(ranks[-1].kill)
             assert [rank.wait() for rank in ranks] == [0, 0]

@@ -25,9 +25,10 @@ REFUSAL = "restarts without its checkpoint"
 @pytest.fixture(scope="module")
 def cluster():
     tables = [{"name": name, "dimension": 8, **kind} for name, kind in KINDS.items()]
-    others = "first", "second", "resumed", "small", "bags", "resized"
+    others = "first", "second", "resumed", "small", "bags", "resized", "upgraded"
     tables += [{"name": name, "format": "fp32", "dimension": 8} for name in others]
-    with Cluster([*tables, {"name": "tower", "format": "fp32", "dense": True}], budget="1Gbps") as cluster:
+    tables += [{"name": name, "format": "fp32", "dense": True} for name in ("tower", "head")]
+    with Cluster(tables, budget="1Gbps") as cluster:
         yield cluster
 
 
@@ -185,6 +186,19 @@ def test_a_restart_with_other_options_is_refused_before_any_row(publisher):
     assert first_weight() == 1
     attach(torch.full((60, 8), 2.0), "sum")  # A vocabulary may grow.
     assert first_weight() == 2
+
+
+def test_other_options_are_refused_though_only_the_tower_has_recorded_the_old_ones(publisher, monkeypatch):
+    def attach(mode):
+        modules = {"upgraded": nn.EmbeddingBag(50, 8, mode=mode), "head": nn.Linear(8, 1)}
+        freshet.torch.attach(publisher, [], modules, other_run="replace").close()
+
+    with monkeypatch.context() as before_the_upgrade:
+        before_the_upgrade.setattr("freshet.torch.training.pack_all", lambda _, earlier: dict.fromkeys(earlier, b""))
+        attach("sum")
+    with pytest.raises(ValueError, match="its last trainer had mode='sum'"):
+        attach("mean")
+    attach("sum")
 
 
 def test_a_fixed_seed_is_refused_though_no_mirror_saw_the_run_begin(publisher):
