@@ -84,6 +84,38 @@ def test_a_rollback_stops_the_mirror_and_restores_a_tower_and_rows_of_an_earlier
             successor.delete("users", [0])
 
 
+def test_an_export_of_a_moment_and_a_salvage_have_the_options_of_their_rows(tmp_path):
+    tables = [{"name": "videos", "format": "fp32", "dimension": 4}]
+
+    def run(cluster, *arguments):
+        subprocess.run(["freshet", *arguments, "--config", cluster.config], check=True)
+
+    def imported_mode(cluster, path):
+        run(cluster, "import", path)
+        with Publisher(cluster.origin_addresses, "checker") as checker:
+            options = checker._origin(lambda: True).list_receipts(["videos"])["videos"].options
+        return freshet.torch.record.unpack(options)["mode"] if options else None
+
+    with Cluster(tables) as cluster, Publisher(cluster.origin_addresses, "trainer") as publisher:
+        reconfigure(cluster, lambda config: config["origin"].update(history="4m"))
+        freshet.torch.attach(publisher, [], {"videos": nn.EmbeddingBag(8, 4, mode="sum")}).close()
+        summing = next_restore_point()
+        save_file({"videos.weight": torch.ones(8, 4)}, tmp_path / "model.safetensors")
+        assert imported_mode(cluster, tmp_path / "model.safetensors") is None
+        run(cluster, "export", tmp_path / "moment", "--at", summing)
+        assert imported_mode(cluster, tmp_path / "moment") == "sum"
+        for origin in cluster.origins:
+            origin.kill()
+        run(
+            cluster,
+            "salvage",
+            tmp_path / "saved",
+            *(f"--data={cluster.folder / each.name}" for each in cluster.origins),
+        )
+    with Cluster(tables) as cluster:
+        assert imported_mode(cluster, tmp_path / "saved") == "sum"
+
+
 def train_bag(publisher, mode, rows):
     bag = nn.EmbeddingBag.from_pretrained(torch.full((rows, 4), rows / 8), mode=mode)
     freshet.torch.attach(publisher, [], {"videos": bag}, other_run="replace").close()
@@ -130,7 +162,7 @@ def test_neither_a_rollback_nor_an_export_brings_rows_with_other_options(videos,
     train_bag(publisher, "sum", 8)
     assert not run("export", tmp_path / "summing").returncode
     summing = next_restore_point()
-    save_file({"videos": torch.zeros(8, 4)}, tmp_path / "model.safetensors")
+    save_file({"videos.weight": torch.zeros(8, 4)}, tmp_path / "model.safetensors")
     assert not run("import", tmp_path / "model.safetensors").returncode
     train_bag(publisher, "mean", 16)
     for refused in run("import", tmp_path / "summing"), run("rollback", "--to", summing, "--force"):
