@@ -1,8 +1,8 @@
 """Finds the writes to an embedding that nothing counts, on rows that no step has trained.
 
 edits.py compares only the rows of a step's gradient, since a whole table may be too large to read at each step. But a
-safe moment also copies other rows, for the sweep or from a backlog. So each row has a checksum of the weights that steps
-and declared edits have left in it, and a row that is copied at a training pass must still have it.
+safe moment also copies other rows, for the sweep or from a backlog. So each row has a checksum of the weights that
+steps and declared edits have left in it, and a row that is copied at a training pass must still have it.
 """
 
 import functools

@@ -21,10 +21,10 @@ from freshet.publisher import Publisher
 from freshet.releases import name_in
 from freshet.sender import ExpiredRows, ExtraRows, OnPublished, Options, OtherRun, UndeclaredEdits
 from freshet.table import Table
-from freshet.torch.holders import Holders
-from freshet.torch.moments import untraced
 from freshet.torch.earlier_options import check_options
 from freshet.torch.early_steps import attaching, note_stepped
+from freshet.torch.holders import Holders
+from freshet.torch.moments import untraced
 from freshet.torch.record import Facts, pack_all
 from freshet.torch.sources import Layers, tensors_of, track_layers
 from freshet.torch.streams import Streams
