@@ -17,7 +17,7 @@ func (m Import) checkOptions(ctx context.Context, files *contents) error {
 			names = append(names, table.Name)
 		}
 	}
-	if len(names) == 0 || files.salvage != nil {
+	if len(names) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

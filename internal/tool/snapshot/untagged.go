@@ -19,10 +19,13 @@ import (
 // NoLayout stands for a file in Import.Layouts, and says that the layer is to be published as plain numbers.
 const NoLayout = "none"
 
-// checkTowers refuses files that would leave a table with weights that load_dense refuses.
+// checkTowers refuses files that would leave a table with weights that load_dense refuses, or with rows that were trained with other options.
 func (m Import) checkTowers(ctx context.Context, files *contents) error {
 	if files.salvage != nil {
 		return nil
+	}
+	if err := m.checkOptions(ctx, files); err != nil {
+		return err
 	}
 	for _, table := range files.tables {
 		b := files.layer(table, 0)
