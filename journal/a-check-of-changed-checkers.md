@@ -65,3 +65,12 @@ Timing a cold start by the clock missed twice, since the lab reads the rows back
 There the old lab fails in the way that `chaos` did, and the new one judges the same kind of answers and finds them right. The failed run's own answers were not kept, so they could not be judged again.
 
 A restored delete is as before: neither a lookup nor `List` tells its version, so the lab demands its freshness only in the last comparison.
+
+## The audit is strict again
+
+The audit now refuses both plants. Each resume since an acknowledged write adds at most one era to it. And once all answers are known, a version that only a resume explains must still be the row's first of its era.
+`TestALossOrAStepBackwardIsCaughtAfterAResume` has three more plants, which passed the checker before. A write with no answer may still be shown under any version, as it always could.
+
+`audit/lifecycle` no longer leaves it open whether going back to a dropped table with no receipt asks. It must be refused if it would delete items, and otherwise succeed as for a whole table.
+The import of an empty table leaves a receipt that the table had, and gives none. Only if a table has been dropped, and its release is open or unsure at that import, does the model not know which holds.
+It held on the usual seed, and on seeds 1 and 2 of four rounds that had only drops, training, imports, exports, rollbacks and rescues, the second with killed trainers. Those met the new refusal for a rollback, and that for an import.
