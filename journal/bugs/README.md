@@ -446,7 +446,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 712: [A merge in flight could land over a row that an import had just found right](712-merge-in-flight-passes-a-comparison.md)
 - 713: [A salvage undid, unasked, a rollback that had changed no row](713-salvage-undoes-a-rollback-of-no-rows.md)
 - 720: [Random weights passed for a checkpoint](720-random-weights-pass-for-a-checkpoint.md)
-- 721: [Rankers scored a restarted trainer's rows with the old options](721-restart-with-other-options.md) (fixed in part)
+- 721: [Rankers scored a restarted trainer's rows with the old options](721-restart-with-other-options.md)
 - 722: [Compiled code hid the reads of replaced weights](722-compiled-code-hides-replaced-weights.md)
 - 723: [A rollback kept the options of the model that it had undone](723-rollback-keeps-later-options.md)
 - 724: [A ranker serves its own value of a buffer that is not persistent](724-unsaved-buffer-changed-before-attach.md)
@@ -458,6 +458,8 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 734: [A restore from the middle of a first load succeeded, while hosts refused the table](734-restore-of-a-part-succeeds.md)
 - 735: [A salvage of a term's other future can prove a receipt](735-other-future-proves-a-receipt.md)
 - 740: [A checkpoint that was short of room hid a loss within one second](740-short-checkpoint-hides-a-loss.md)
+- 760: [A trainer with the wrong weights replaced the live model](760-wrong-weights-replace-the-model.md)
+- 761: [Noise on rows that no step had trained was published](761-noise-on-untrained-rows.md)
 - 765: [An override could begin an era past the last](765-override-past-the-last-era.md)
 - 766: [A salvage can prove a receipt by a fork that the log never saw](766-fork-that-the-log-never-saw.md) (open)
 - 775: [A table passed for whole beside a slower import under another writer](775-whole-beside-a-slower-import.md)
