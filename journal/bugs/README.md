@@ -458,7 +458,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 734: [A restore from the middle of a first load succeeded, while hosts refused the table](734-restore-of-a-part-succeeds.md)
 - 735: [A salvage of a term's other future can prove a receipt](735-other-future-proves-a-receipt.md)
 - 740: [A checkpoint that was short of room hid a loss within one second](740-short-checkpoint-hides-a-loss.md)
-- 760: [A trainer with the wrong weights replaced the live model](760-wrong-weights-replace-the-model.md)
+- 760: [A trainer with the wrong weights replaced the live model](760-wrong-weights-replace-the-model.md) (fixed in part)
 - 761: [Noise on rows that no step had trained was published](761-noise-on-untrained-rows.md)
 - 765: [An override could begin an era past the last](765-override-past-the-last-era.md)
 - 766: [A salvage can prove a receipt by a fork that the log never saw](766-fork-that-the-log-never-saw.md) (open)
