@@ -172,8 +172,9 @@ def test_other_options_are_refused_outside_a_ranker(reader, train):
 
 
 def test_a_ranker_takes_no_tower_from_a_trainer_that_has_changed_its_options(
-    cluster, reader, train, eventually, tmp_path
+    cluster, reader, train, eventually, tmp_path, monkeypatch
 ):
+    monkeypatch.setattr("freshet.torch.earlier_options.check_unchanged", lambda *_: None)  # as in an older trainer
     old = train(Model(videos=nn.EmbeddingBag(50, 4)))
     save_file(nn.ModuleDict({**old.tables, "tower": old.tower}).state_dict(), tmp_path / "model.safetensors")
     ranker = ranker_of(reader, copy.deepcopy(old).reading(reader))
