@@ -64,4 +64,6 @@ So the pass of `chaos` does not test the fix. The seed fixes the faults, but a r
 Timing a cold start by the clock missed twice, since the lab reads the rows back at once. `resume-in-rollback` holds that reading up, by dropping the origin's large packets to the lab.
 There the old lab fails in the way that `chaos` did, and the new one judges the same kind of answers and finds them right. The failed run's own answers were not kept, so they could not be judged again.
 
+The scenario then came to empty two relays in place of one, so that it suits both layouts. It passed so on `bafdec98`, with the same rows raised.
+
 A restored delete is as before: neither a lookup nor `List` tells its version, so the lab demands its freshness only in the last comparison.
