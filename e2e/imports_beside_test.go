@@ -80,3 +80,22 @@ func TestATableIsNotWholeAfterTheFirstOfSeveralImports(t *testing.T) {
 		t.Error("the table passes for whole before its second import")
 	}
 }
+
+// Otherwise the import would replace rows that the trainer has flushed, and give the table a receipt.
+func TestATrainerWithoutInitialRowsStopsAnImportToo(t *testing.T) {
+	c := startForRankers(t)
+	origin, importer, items := c.origin(), c.publisher("import"), []string{"items"}
+	c.mustCommand("import", c.checkpointOf(1, 100, 4), "--writer", "first")
+	c.must(origin.RecordLoad(c.ctx, &freshetv1.RecordLoadRequest{Name: "checkpoint", Writer: "import", Epoch: importer.Epoch(), Tables: items}))
+
+	trainer := &freshetv1.RecordLoadRequest{
+		Writer: "trainer", Trainer: true, Tables: items, WithoutRows: items, Details: map[string]*freshetv1.LoadedTable{"items": {Parts: 1}},
+	}
+	c.must(origin.RecordLoad(c.ctx, trainer))
+	trainer.Finished = true
+	c.must(origin.RecordLoad(c.ctx, trainer))
+	if _, err := importer.Publish(c.ctx, client.Batch{Table: "items", IDs: hundredUsers(0), Weights: make([]float32, 100*4)}); !errors.Is(err, client.ErrFenced) {
+		t.Errorf("the import's next rows got: %v", err)
+	}
+	c.expectTableState("items", freshetv1.Receipt_STATE_OPEN)
+}

@@ -182,14 +182,12 @@ func (step *loadStep) leavesRowsOut(known *catalog.Catalog, name string) bool {
 	return step.load.Kind == catalog.Trainer && step.withoutRows[name] && !known.Tables[name].Dense()
 }
 
-// claim returns a beginning step's load, with the tables that it fills. A trainer replaces those.
+// claim returns a beginning step's load, with its tables. No import may go on over a trainer's rows, however few it publishes at first.
 func (step *loadStep) claim(known *catalog.Catalog) catalog.Load {
 	load := step.load
 	load.Replaces = load.Replaces || load.Kind == catalog.Trainer
 	for _, name := range step.tables {
-		if !step.leavesRowsOut(known, name) {
-			load.Tables = append(load.Tables, known.Tables[name])
-		}
+		load.Tables = append(load.Tables, known.Tables[name])
 	}
 	slices.Sort(load.Tables)
 	return load
