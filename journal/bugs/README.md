@@ -459,6 +459,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 735: [A salvage of a term's other future can prove a receipt](735-other-future-proves-a-receipt.md)
 - 740: [A checkpoint that was short of room hid a loss within one second](740-short-checkpoint-hides-a-loss.md)
 - 741: [A relay that one resumed group has fed witnesses for another](741-fed-relay-witnesses-for-another-group.md)
+- 750: [A node passes `/readyz` while a clock's jump makes it refuse](750-ready-while-a-jump-refuses.md) (open)
 - 765: [An override could begin an era past the last](765-override-past-the-last-era.md)
 - 766: [A salvage can prove a receipt by a fork that the log never saw](766-fork-that-the-log-never-saw.md) (open)
 - 775: [A table passed for whole beside a slower import under another writer](775-whole-beside-a-slower-import.md)
