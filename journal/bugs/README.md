@@ -449,7 +449,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 721: [Rankers scored a restarted trainer's rows with the old options](721-restart-with-other-options.md) (fixed in part)
 - 722: [Compiled code hid the reads of replaced weights](722-compiled-code-hides-replaced-weights.md)
 - 723: [A rollback kept the options of the model that it had undone](723-rollback-keeps-later-options.md)
-- 724: [A ranker serves its own value of a buffer that is not persistent](724-unsaved-buffer-changed-before-attach.md) (open)
+- 724: [A ranker serves its own value of a buffer that is not persistent](724-unsaved-buffer-changed-before-attach.md)
 - 725: [A renorm in compiled code is taken for an edit](725-compiled-renorm-is-taken-for-an-edit.md) (open)
 - 730: [A mirror with `initial=False` gave a receipt to a part of a model](730-mirror-without-rows-gives-a-receipt.md)
 - 731: [An attach to another table kept hosts refusing a table that had been imported whole](731-attach-elsewhere-keeps-a-table-refused.md)
@@ -457,11 +457,18 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 733: [An import went on writing over a table that a later trainer had made whole](733-import-goes-on-beside-a-later-attach.md)
 - 734: [A restore from the middle of a first load succeeded, while hosts refused the table](734-restore-of-a-part-succeeds.md)
 - 735: [A salvage of a term's other future can prove a receipt](735-other-future-proves-a-receipt.md)
-- 740: [A checkpoint that is short of room hides a loss within one second](740-short-checkpoint-hides-a-loss.md) (open)
+- 740: [A checkpoint that was short of room hid a loss within one second](740-short-checkpoint-hides-a-loss.md)
+- 741: [A relay that one resumed group has fed witnesses for another](741-fed-relay-witnesses-for-another-group.md)
+- 750: [A node passes `/readyz` while a clock's jump makes it refuse](750-ready-while-a-jump-refuses.md) (open)
 - 765: [An override could begin an era past the last](765-override-past-the-last-era.md)
 - 766: [A salvage can prove a receipt by a fork that the log never saw](766-fork-that-the-log-never-saw.md) (open)
+- 775: [A table passed for whole beside a slower import under another writer](775-whole-beside-a-slower-import.md)
+- 776: [A restore that was killed before its switch left `base` served](776-killed-restore-leaves-base-live.md)
+- 777: [A table is whole after the first of several imports in turn](777-first-of-several-imports.md) (open)
+- 778: [A killed caller's plain `Publish` without `lifetime_ms` lands over a later row](778-plain-publish-without-a-lifetime.md) (open)
 - 787: [An export of a moment, and a salvage, left a table's options out](787-export-of-a-moment-drops-options.md)
 - 788: [A rescue served a backup's rows under a lost model's options](788-lost-options-on-a-backups-rows.md)
+- 789: [An import went on over the rows of a mirror with `initial=False`](789-import-goes-on-beside-a-lazy-mirror.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
