@@ -11,10 +11,11 @@ import pytest
 def publisher(publisher, monkeypatch):
     """Tests share their cluster, and a mirror refuses a table that still has the rows of a larger or another model.
 
-    test_restarts.py has a publisher of its own, and so the real default for other_run.
+    It also refuses other options than the last test's. test_restarts.py has a publisher of its own, and so both checks.
     """
     for adapter in filter(None, map(sys.modules.get, ["freshet.torch", "freshet.torchrec"])):
         monkeypatch.setitem(adapter.attach.__kwdefaults__, "other_run", "replace")
+        monkeypatch.setattr("freshet.torch.earlier_options.check_unchanged", lambda *_: None)
     for table in publisher._tables.values():
         if not table.dense:
             for ids in publisher._origin(lambda: True).list_ids(table):
@@ -33,7 +34,7 @@ def run_two_ranks():
         with contextlib.ExitStack() as stack:
             ranks = []
             for rank in "01":
-                command = [sys.executable, Path(__file__).with_name(script), rank, *arguments]
+                command = [sys.executable, *map(Path(__file__).with_name, ("run_rank.py", script)), rank, *arguments]
                 ranks.append(stack.enter_context(subprocess.Popen(command, env=loopback)))
                 stack.callback(ranks[-1].kill)
             assert [rank.wait() for rank in ranks] == [0, 0]
