@@ -17,7 +17,8 @@ NEEDS_unit = system-packages
 NEEDS_e2e = system-packages
 NEEDS_lab = system-packages
 NEEDS_alerts = bin/promtool
-NEEDS_deploy = build bin/helm bin/weed
+CONTROL_PLANE = bin/etcd bin/kube-apiserver bin/kube-controller-manager bin/kubectl
+NEEDS_deploy = build bin/helm bin/weed $(CONTROL_PLANE)
 NEEDS_browser = chromium
 NEEDS_safetensors = .venv/.test
 NEEDS_python = build .venv/.test
@@ -129,6 +130,14 @@ bin/helm:
 # One installer runs at a time.
 bin/weed: | bin/helm
 	tools/get-from-conda weed seaweedfs=4.18
+bin/etcd: | bin/weed
+	tools/get-from-conda etcd etcd
+bin/kube-apiserver: | bin/etcd
+	tools/get-from-conda kube-apiserver kubernetes-server=1.34
+bin/kube-controller-manager: | bin/kube-apiserver
+	tools/get-from-conda kube-controller-manager kubernetes-server=1.34
+bin/kubectl: | bin/kube-controller-manager
+	tools/get-from-conda kubectl kubernetes-client=1.34
 
 .venv/bin/uv: | system-packages
 	python3 -m venv .venv

@@ -19,6 +19,17 @@ Its first run found that `freshet probe` refused `[127.244.23.9]:7400`. The char
 
 It cannot show that `networks` is right, since a caller on loopback is always of the node's own site.
 
+## A real control plane
+
+Rendering could not show what Kubernetes does with the objects. The tests now start etcd, an API server and a controller manager, which takes about five seconds, and report the pods' states themselves. All three new tests failed on the old chart.
+
+| problem | options | choice |
+|---|---|---|
+| Evictions took two of three origin nodes. `maxUnavailable` counts only the sets that have a pod. | An integer `minAvailable` over the role; or over the listed nodes only. | The listed nodes. Over the role, a node that is being replaced counts as a spare, and lets two go. Unlisted nodes have a budget of their own, which allows nothing. |
+| The manual's wait never ended after an eviction, since a ReplicaSet leaves the failed pod behind. | Leave failed pods out of the wait; wait on the budget. | The budget. A wait on pods also ends while one is missing. |
+| Raising `hosts.storage` failed, since a StatefulSet's claim template cannot change. | Tell users to orphan the set and patch each claim; let the chart own the claims. | The chart owns them, and repeats the template that the set has. |
+| `ReadWriteOnce` is no lock, and a ReplicaSet makes a successor while its last pod is still stopping. | A StatefulSet for each node; `ReadWriteOncePod`. | The mode, which the scheduler enforces. A claim's mode cannot change, so older claims keep theirs, and have only the folder's `flock`. No test has a scheduler. |
+
 ## Versions
 
 Go stamps no version in a linked work tree or an unpacked archive, and the wheel had a number of its own. `tools/version` now gives both one string: the wheel's number and the commit.

@@ -10,6 +10,15 @@ site: ""
 image: ""
 imagePullSecrets: []
 
+# For every pod of the site. An empty name leaves Kubernetes' default.
+podAnnotations: {}
+serviceAccountName: ""
+priorityClassName: ""
+
+# Of each new volume of an origin node or relay. ReadWriteOncePod keeps a node's next pod waiting until the last has ended.
+# Storage that is not CSI needs ReadWriteOnce. That is no lock, so use it only for disks that one machine alone can reach.
+accessMode: ReadWriteOncePod
+
 # The Secrets from `freshet certs --secrets SITE` are called freshet-node-NAME, freshet-host and so on.
 
 origin:

@@ -1,4 +1,4 @@
-{{/* The Service and disruption budget that the pods of one role share. Takes the root, and the role with its name and port. */}}
+{{/* The Service that the pods of one role share. Takes the root, and the role with its name and port. */}}
 {{- define "freshet.role" -}}
 {{- $selector := include "freshet.selector" . | fromYaml | toJson -}}
 apiVersion: v1
@@ -10,17 +10,6 @@ spec:
   publishNotReadyAddresses: true
   selector: {{ $selector }}
   ports: [{name: freshet, port: {{ .port }}}]
----
-apiVersion: policy/v1
-kind: PodDisruptionBudget
-metadata: {name: {{ quote .name }}, labels: {{ $selector }}}
-spec:
-  maxUnavailable: 1
-  {{- if eq .role "host" }}
-  # A host that is not ready answers no lookup. An origin node or relay that is not ready may still vote, or feed hosts.
-  unhealthyPodEvictionPolicy: AlwaysAllow
-  {{- end }}
-  selector: {matchLabels: {{ $selector }}}
 {{- end -}}
 
 {{/*
@@ -31,18 +20,18 @@ longer listed, or a host of the old shards, must run until its successor is read
 {name: {{ quote .name }}, labels: {{ toJson .labels }}, annotations: {helm.sh/resource-policy: keep}}
 {{- end -}}
 
-{{/* The spec of a node's volume claim. Takes its role's values. */}}
+{{/* The spec of a node's volume claim. Takes its role's values, and the access modes. */}}
 {{- define "freshet.claim" -}}
-accessModes: [ReadWriteOnce]
-{{- with .storageClass }}
+accessModes: {{ toJson .modes }}
+{{- with .values.storageClass }}
 storageClassName: {{ quote . }}
 {{- end }}
-resources: {requests: {storage: {{ quote .storage }}}}
+resources: {requests: {storage: {{ quote .values.storage }}}}
 {{- end -}}
 
 {{/* The template of a node's pod. Takes what freshet.role does, the role's values, the pod's labels and env, and a listed node's name. */}}
 {{- define "freshet.node" -}}
-metadata: {labels: {{ toJson .labels }}}
+metadata: {labels: {{ toJson .labels }}, annotations: {{ toJson .root.Values.podAnnotations }}}
 spec:
   {{- include "freshet.pod" .root | nindent 2 }}
   # A relay or host drains, and then saves all its rows.

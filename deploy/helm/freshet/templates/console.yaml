@@ -7,7 +7,7 @@ metadata: {name: {{ .Release.Name }}-console, labels: {{ $selector }}}
 spec:
   selector: {matchLabels: {{ $selector }}}
   template:
-    metadata: {labels: {{ $selector }}}
+    metadata: {labels: {{ $selector }}, annotations: {{ toJson .Values.podAnnotations }}}
     spec:
       {{- include "freshet.pod" . | nindent 6 }}
       containers:

@@ -10,17 +10,42 @@ data:
   freshet.yaml: {{ toYaml .Values.config | indent 2 | trim }}
 ---
 {{ include "freshet.role" $role }}
+{{- $selector := include "freshet.selector" $role | fromYaml | toJson }}
+---
+# maxUnavailable would count only the sets that have a pod, and so forget a node whose successor cannot be created.
+# A node that is not ready may still vote, or feed hosts, so it goes only while all the others are ready.
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: {{ quote $site.name }}, labels: {{ $selector }}}
+spec:
+  minAvailable: {{ sub (len $site.nodes) 1 }}
+  selector:
+    matchLabels: {{ $selector }}
+    matchExpressions: [{key: freshet/node, operator: In, values: {{ toJson $site.nodes }}}]
+---
+# A node that is no longer listed may still have its jobs, so only an operator stops it. There are never a thousand of them.
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: {{ print $site.name "-unlisted" | quote }}, labels: {{ $selector }}}
+spec:
+  minAvailable: 1000
+  selector:
+    matchLabels: {{ $selector }}
+    matchExpressions: [{key: freshet/node, operator: NotIn, values: {{ toJson $site.nodes }}}]
 {{- range $site.nodes }}
 {{- $labels := set (include "freshet.selector" $role | fromYaml) "freshet/node" . }}
+{{- /* The modes of a claim cannot change. */}}
+{{- $claim := lookup "v1" "PersistentVolumeClaim" $.Release.Namespace (print "data-" .) }}
+{{- $modes := dig "spec" "accessModes" (list $.Values.accessMode) $claim }}
 ---
 apiVersion: v1
 kind: PersistentVolumeClaim
 metadata: {{ include "freshet.kept" (dict "name" (print "data-" .) "labels" $labels) }}
 spec:
-  {{- include "freshet.claim" $values | nindent 2 }}
+  {{- include "freshet.claim" (dict "values" $values "modes" $modes) | nindent 2 }}
 ---
 # Each node has a set of its own, so that it mounts only its own key, and can be removed by itself. A ReplicaSet restarts
-# nothing when its template changes. Its next pod cannot share the last one's machine, and so waits for the volume.
+# nothing when its template changes. Its next pod may be created while the last still runs, and ReadWriteOncePod makes it wait.
 apiVersion: apps/v1
 kind: ReplicaSet
 metadata: {{ include "freshet.kept" (dict "name" . "labels" $labels) }}
