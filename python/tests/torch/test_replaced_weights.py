@@ -4,6 +4,7 @@ import contextlib
 import copy
 import gc
 import threading
+import types
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -181,7 +182,7 @@ def plain():
 
 
 @pytest.mark.parametrize("how", ["no_grad", "grad", "inference", "autocast", "ranker.compile", "torch.compile"])
-def test_only_the_first_call_of_an_ordinary_model_is_traced(reader, publish, traced, how):
+def test_only_the_first_call_after_each_refresh_of_an_ordinary_model_is_traced(reader, publish, traced, how):
     """The program keeps the original, as the README's does, and the garbage collector never runs."""
     make = plain if "compile" in how else Ordinary
     publish(make())
@@ -202,7 +203,7 @@ def test_only_the_first_call_of_an_ordinary_model_is_traced(reader, publish, tra
                 for _ in range(2):
                     assert torch.equal(called(X), trained(X))
                 model(X)
-    assert len(traced) == 1
+    assert len(traced) == 3
 
 
 def test_calls_are_traced_for_just_as_long_as_something_holds_a_replaced_weight(
@@ -239,10 +240,11 @@ def test_a_tower_that_has_not_changed_is_not_replaced(reader, publish, traced):
     head = publish(nn.Linear(4, 1), "head")
     ranker.refresh()
     assert torch.equal(ranker(X), head(model[0](X)))
-    assert len(traced) == 1
+    assert torch.equal(ranker(X), head(model[0](X)))
+    assert len(traced) == 2
     held = model[1].weight
     assert torch.equal(ranker(X), head(model[0](X)))
-    assert (len(traced), held.shape) == (2, (1, 4))
+    assert (len(traced), held.shape) == (3, (1, 4))
 
 
 def test_calls_beside_refreshes_never_raise(reader, publish):
@@ -423,7 +425,7 @@ def test_code_that_uses_a_weight_up_is_traced_only_once(reader, publish, monkeyp
         with torch.no_grad():
             for score in 20 * scores:
                 assert torch.equal(ranker(score), trained(score))
-    assert len(starts) == len(scores)
+    assert len(starts) == len(scores) + 1  # and the first call after the second refresh
 
 
 def test_a_state_that_began_as_a_weight_may_be_passed_back_after_a_refresh(reader, publish):
@@ -439,7 +441,6 @@ def test_a_state_that_began_as_a_weight_may_be_passed_back_after_a_refresh(reade
         assert torch.equal(ranker(step, state), trained(step, state))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="compiled code does not ask layers for weights")
 def test_a_result_that_a_later_compiled_call_caches_outside_the_model_raises(reader, publish):
     publish(Scoring())
     ranker, kept = ranker_of(reader, Scoring()), []
@@ -451,3 +452,72 @@ def test_a_result_that_a_later_compiled_call_caches_outside_the_model_raises(rea
         ranker.refresh()
         with pytest.raises(ValueError, match=REPLACED):
             ranker(in_a_variable, kept)
+
+
+def caching(fill):
+    """Returns a way to score whose cache only a closure holds. The call that is told to fills it."""
+    kept = [torch.zeros(1, 4)]
+
+    def score(model, fills=False):
+        if fills:
+            kept[0] = fill(model.layer, kept[0])
+        return model.layer(X) + X @ kept[0].T
+
+    return score
+
+
+FILLS = {
+    "alone": lambda layer, _: layer.weight.clone(),
+    "in place": lambda layer, kept: kept.copy_(layer.weight),
+    "with a constant": lambda layer, _: layer.weight @ torch.eye(4),
+    "with items": lambda layer, _: layer(X[0, :4]).T,
+}
+
+
+@pytest.mark.parametrize("compiled", [False, True])
+@pytest.mark.parametrize("fill", FILLS)
+def test_a_cache_outside_the_model_raises_however_it_was_made(reader, publish, fill, compiled):
+    publish(Scoring())
+    ranker, score = ranker_of(reader, Scoring()), caching(FILLS[fill])
+    if compiled:
+        ranker.compile(backend="aot_eager")
+    with torch.no_grad():
+        for fills in False, True, False:
+            ranker(score, fills)
+        publish(Scoring())
+        ranker.refresh()
+        for _ in range(2):
+            with pytest.raises(ValueError, match=REPLACED):
+                ranker(score)
+
+
+def test_constants_inputs_and_fixed_tensors_outside_the_model_are_served(reader, publish):
+    constant, table, masks = torch.ones(1), torch.zeros(1), []
+
+    def score(model, batch=None):
+        if not masks:
+            masks.append(torch.ones(5, 1).tril_())
+        return model.layer(batch.x) * masks[0] + constant + table if batch else None
+
+    publish(Scoring())
+    ranker = ranker_of(reader, Scoring(), fixed=[table])
+    ranker(score)
+    for _ in range(2):
+        table += 1
+        trained, batch = publish(Scoring()), types.SimpleNamespace(x=X + 1)
+        ranker.refresh()
+        assert torch.equal(ranker(score, batch), trained(score, batch))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the first call after a refresh is checked")
+def test_a_cache_that_the_first_call_after_a_refresh_does_not_read_raises(reader, publish):
+    publish(Scoring())
+    ranker, score = ranker_of(reader, Scoring()), caching(FILLS["with items"])
+    with torch.no_grad():
+        for fills in False, True:
+            ranker(score, fills)
+        publish(Scoring())
+        ranker.refresh()
+        ranker(lambda model: model.layer(X))
+        with pytest.raises(ValueError, match=REPLACED):
+            ranker(score)

@@ -6,7 +6,7 @@ global variable, keeps its old weights or its old release. So these check, as th
 
 import threading
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
 from freshet.reader import Reader
@@ -26,6 +26,8 @@ class Scope:
     old_weights: "OldWeights"
     #: By a table's full name, the facts of all its stand-ins as JSON, or none if a tower's record has been compared.
     stand_ins: Mapping[str, tuple[str, ...]]
+    #: Set once a traced call of this copy has read nothing doubtful from outside the model. Until then, each is traced.
+    checked: threading.Event = field(default_factory=threading.Event)
 
 
 class _ThisThread(threading.local):

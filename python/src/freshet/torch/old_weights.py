@@ -96,6 +96,18 @@ class OldWeights:
                 self._derived |= kept
                 self.note_event()
 
+    def note_left(self, tensors: Iterable[torch.Tensor], weights: Iterable[torch.Tensor]) -> None:
+        """Has tensors that a call of these weights has left behind replaced together with them."""
+        with self.lock:
+            self._derived |= dict.fromkeys(_memories(tensors), frozenset(_memories(weights)))
+            self.note_event()
+
+    def condemn(self, memories: Iterable[Memory]) -> None:
+        """From now on, a call that reads any of them raises."""
+        with self.lock:
+            self._replaced.update(memories)
+            self.note_event()
+
     def guard(self, layers: "Layers") -> None:
         """Has layers raise in any later call of this Ranker. Outside one, they work as before.
 

@@ -34,11 +34,12 @@ from freshet.torch.model_copies import ModelCopy, Retired, copy_model, take_sett
 from freshet.torch.modes import redo_eval, tensors_that_modes_may_change, undo_eval
 from freshet.torch.moments import untraced
 from freshet.torch.old_weights import OldWeights, layers_with
+from freshet.torch.outside import Outside, floats_in, storage_of, tensors_of
 from freshet.torch.record import Record
 from freshet.torch.serving import LoadedTower, announce_load, listens_for_loads, load_tower
 from freshet.torch.stand_ins import ConnectedModule
 from freshet.torch.takings import Takings, watch
-from freshet.torch.tracing import Trace, uncompiled
+from freshet.torch.tracing import Trace, has_memory, stale_read, uncompiled
 from freshet.torch.unsaved import check_unsaved, sketches_in
 
 #: For how long after a refresh was due requests go on with the layers that they have, if refreshes fail.
@@ -61,6 +62,7 @@ class Ranker(ConnectedModule):
 
     A parameter, buffer or plain tensor that no tower carries is refused, since it would be served untrained. fixed
     lists the modules and tensors that have their final values already. A call that reads a replaced weight raises.
+    So does the first call after a refresh, if it reads a new or changed tensor outside the model that is not in fixed.
 
     When another release becomes live, a refresh moves the towers and all stand-ins to it together, if the model fits
     it. With a reader from in_release, it stays with that release.
@@ -102,6 +104,7 @@ class Ranker(ConnectedModule):
         #: The last release that the model has served. A copy of the Ranker falls back on it.
         self._fitting_release: str | None = None
         self._refresher = _Refresher()
+        self._refresher.outside.fixed = set(map(storage_of, filter(has_memory, final)))
         self.refresh()
         weights = tower_tensors(model, self._paths.values())
         self._refresher.old_weights.replace(weights)
@@ -148,29 +151,55 @@ class Ranker(ConnectedModule):
     ) -> Any:
         thread = calls.this_thread
         outer = thread.scope, thread.takings
+        given = _floats_given(args, kwargs)
         try:
             thread.scope, thread.takings = scope, None
             if trace:
-                return self._call_traced(trace, serving.model, args, kwargs)
+                return self._call_traced(trace, serving, scope, args, kwargs)
             return self._refresher.call(serving.model, *args, **kwargs)
         finally:
             takings = thread.takings
             thread.scope, thread.takings = outer
             if takings:
                 self._end_trace(takings)
+            if given is not None:
+                self._note_left(serving, given, args, kwargs)
+
+    @untraced
+    def _note_left(self, serving: ModelCopy, given: dict[int, torch.Tensor], args: Any, kwargs: Any) -> None:
+        """What a call has put in a list or a dict of its caller's is no input of the next, but may be a cache."""
+        after = floats_in((*args, *kwargs.values()))
+        if left := [tensor for key, tensor in after.items() if key not in given]:
+            inputs = set(map(storage_of, tensors_of([given, *filter(has_memory, (*args, *kwargs.values()))])))
+            left = [tensor for tensor in left if storage_of(tensor) not in inputs]
+            self._refresher.old_weights.note_left(left, tower_tensors(serving.model, self._paths.values()))
 
     @untraced
     def _end_trace(self, takings: Takings) -> None:
         self._refresher.old_weights.end_trace(takings)
 
     @untraced
-    def _call_traced(self, trace: Trace, model: nn.Module, args: Any, kwargs: Any) -> Any:
+    def _call_traced(self, trace: Trace, serving: ModelCopy, scope: calls.Scope, args: Any, kwargs: Any) -> Any:
         """It is not compiled, since a compiled kernel does not show what it reads."""
+        refresher = self._refresher
+        is_first, is_checked = not refresher.has_answered, scope.checked.is_set()
+        with refresher.old_weights.lock:
+            refresher.outside.note_constants()
+        inputs = [] if is_checked else list(tensors_of([args, kwargs]))
         calls.this_thread.takings = Takings(trace)
         trace.start()
         with uncompiled():
-            answer = model(*args, **kwargs)
-        self._refresher.has_answered = True
+            answer = serving.model(*args, **kwargs)
+        if isinstance(answer, torch.Tensor):
+            trace.note_read(answer)
+        with refresher.old_weights.lock:
+            doubtful = [] if is_first or is_checked else refresher.outside.doubtful(trace, [inputs, serving])
+            if doubtful:
+                refresher.old_weights.condemn(doubtful)
+                raise stale_read()
+            refresher.outside.learn(trace, is_first=is_first)
+        refresher.has_answered = True
+        scope.checked.set()
         return answer
 
     def compile(self, *args: Any, **kwargs: Any) -> None:
@@ -305,16 +334,15 @@ class Ranker(ConnectedModule):
                     "the dense layers may have passed the staleness bound: try again, or in another region"
                 )
         refresher.start(self)
-        is_first = not refresher.has_answered  # That is where a model fills its caches.
         # A refresh tells old_weights before it serves. So whoever sees the new copy sees that weights were replaced.
         serving = refresher.serving
         assert serving
-        if not is_first and not refresher.old_weights.may_be_held():
+        if serving[1].checked.is_set() and not refresher.old_weights.may_be_held():
             return *serving, None
         with refresher.old_weights.lock:
             serving = refresher.serving
             assert serving
-            return *serving, refresher.old_weights.trace(anyway=is_first)
+            return *serving, refresher.old_weights.trace(anyway=not serving[1].checked.is_set())
 
     def _refresh_if_overdue(self) -> None:
         with self._refresher.lock:
@@ -342,6 +370,7 @@ class _Refresher:
         self.lock = threading.RLock()
         self.serving: tuple[ModelCopy, calls.Scope] | None = None
         self.old_weights = OldWeights()
+        self.outside = Outside()
         self.has_answered = False  # whether a traced call has
         self.retired = Retired()
         self.versions: dict[str, int] = {}
@@ -421,6 +450,13 @@ def _end_threads() -> None:
     for thread in threading.enumerate():
         if thread.name == _THREAD_NAME:
             thread.join()
+
+
+@untraced
+def _floats_given(args: Any, kwargs: Any) -> dict[int, torch.Tensor] | None:
+    """Those in a call's lists and dicts, or None if it has none of these."""
+    containers = [each for each in (*args, *kwargs.values()) if isinstance(each, (list, tuple, dict))]
+    return floats_in(containers) if containers else None
 
 
 def _call(model: nn.Module, /, *args: Any, **kwargs: Any) -> Any:

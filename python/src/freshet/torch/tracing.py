@@ -41,10 +41,18 @@ def addresses(value: Any) -> range:
     return range(start, start + (last + 1) * value.element_size())
 
 
+def writes_to(tensor: torch.Tensor) -> int:
+    """PyTorch counts none for a tensor that was made in inference mode."""
+    return 0 if tensor.is_inference() else tensor._version
+
+
+Storage = weakref.ref[torch.UntypedStorage]
+
+
 class Memory(NamedTuple):
     """Where a tensor lies. It keeps nothing alive, and its span means something only while its storage lives."""
 
-    storage: "weakref.ref[torch.UntypedStorage]"
+    storage: Storage
     span: range
 
     @classmethod
@@ -84,6 +92,12 @@ class Trace(TorchDispatchMode):
         self._derived: dict[Memory, frozenset[Memory]] = {}
         #: Hears of each operator, with the weights that it combines with the call's input.
         self.on_operator: Callable[[frozenset[Memory]], None] | None = None
+        #: What the call has read and not made, each with its count of writes at that time.
+        self.read: dict[Storage, tuple[Memory, int]] = {}
+        self.written: set[Storage] = set()
+        #: What it has made from no tensor that it was given or has found, each with its count of writes.
+        self.from_nothing: dict[Storage, int] = {}
+        self._made: set[Storage] = set()
         self._has_started = False
 
     def start(self) -> None:
@@ -122,14 +136,12 @@ class Trace(TorchDispatchMode):
     def __torch_dispatch__(self, operator: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         sources: frozenset[Memory] = frozenset()
         has_input = False
+        given: list[Storage | None] = []
+        is_new = operator is torch.ops.aten.lift_fresh.default  # It announces a tensor of Python's or NumPy's data.
         for tensor in _tensors_in((*args, *kwargs.values()) if kwargs else args):
-            span = addresses(tensor)
-            if span and self._replaced.overlap(span):
-                raise ValueError(
-                    "the call has read a weight that the Ranker has replaced, or a result that was kept of one: "
-                    "reach all weights through self, and keep caches in self, not in a global variable or a closure"
-                )
-            more = self._sources.get(weakref.ref(tensor.untyped_storage())) if span else None
+            storage = self.note_read(tensor, is_new=is_new)
+            given += [] if is_new else [storage]
+            more = self._sources.get(storage) if storage else None
             if more is None:
                 has_input = True
             else:
@@ -138,19 +150,55 @@ class Trace(TorchDispatchMode):
             self.on_operator(sources if has_input else frozenset())
         with _as_if_untraced(operator):
             result = operator(*args, **(kwargs or {}))
+        is_mutable = getattr(getattr(operator, "_schema", None), "is_mutable", False)
+        self._note_result(result, given, is_mutable=is_mutable)
         if sources and not has_input:
             for memory in map(Memory.of, filter(has_memory, _tensors_in([result]))):
                 if memory.storage not in self._sources:
                     self._sources[memory.storage] = self._derived[memory] = sources
-        elif has_input and self._derived and getattr(getattr(operator, "_schema", None), "is_mutable", False):
+        elif has_input and self._derived and is_mutable:
             self._forget(result)
         return result
+
+    def note_read(self, tensor: torch.Tensor, *, is_new: bool = False) -> Storage | None:
+        """Raises if the tensor has been replaced. Returns its storage, if it is a plain one."""
+        span = addresses(tensor)
+        if not span:
+            return None
+        if self._replaced.overlap(span):
+            raise stale_read()
+        storage = weakref.ref(tensor.untyped_storage())
+        if not (is_new or storage in self._made or storage in self._sources or storage in self.read):
+            self.read[storage] = Memory(storage, span), writes_to(tensor)
+        return storage
+
+    def _note_result(self, result: object, given: list[Storage | None], *, is_mutable: bool) -> None:
+        is_from_nothing = all(storage in self.from_nothing for storage in given)
+        for tensor in filter(has_memory, _tensors_in([result])):
+            storage = weakref.ref(tensor.untyped_storage())
+            if storage not in given:
+                self._made.add(storage)
+                if is_from_nothing:
+                    self.from_nothing[storage] = writes_to(tensor)
+            elif is_mutable and is_from_nothing:
+                self.from_nothing[storage] += not tensor.is_inference()
+            elif is_mutable:
+                self.written.add(storage)
+                self.from_nothing.pop(storage, None)
 
     def _forget(self, written: object) -> None:
         """A result of weights that the call's input has been written into is one no longer."""
         storages = {Memory.of(tensor).storage for tensor in _tensors_in([written]) if has_memory(tensor)}
         for memory in [memory for memory in self._derived if memory.storage in storages]:
             del self._sources[memory.storage], self._derived[memory]
+
+
+def stale_read() -> ValueError:
+    return ValueError(
+        "the call has read a weight that the Ranker has replaced, or a tensor outside the model that an earlier call "
+        "may have computed from one: reach all weights through self, and keep caches in self, not in a global variable "
+        "or a closure. Pass a recurrent state or a table of your own as an argument, or list it in fixed"
+    )
 
 
 def _set_modes(modes: Iterable[TorchDispatchMode]) -> None:
