@@ -41,7 +41,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An import does what its files say, or publishes nothing](importing-what-the-files-say.md)
 - [A ranker scores as its trainer does, or something raises](scoring-as-the-trainer.md)
 - [A call that reads a replaced weight raises](replaced-weights.md)
-- [A call is traced from where it takes a weight](tracing-from-a-taking.md)
+- [A call is traced from where it takes a weight](tracing-from-a-taking.md) (replaced)
+- [A cache outside the model is judged where it is read](caches-outside-the-model.md)
 - [Tries at breaking the mirror, the import and the ranker](tries-against-the-adapters.md)
 - [Relays and hosts keep checkpoints, and no log](relay-and-host-disks.md)
 - [Relays log coded blocks, and plain hosts write nothing](a-tenth-of-the-disk-writes.md)

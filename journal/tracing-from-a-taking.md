@@ -1,5 +1,7 @@
 # A call is traced from where it takes a weight
 
+[Judging a cache where it is read](caches-outside-the-model.md) has replaced this design. Its code and tests are in `fd59194f`.
+
 ## The problem
 
 [A `Ranker` traced its first call](replaced-weights.md), and replaced whatever that had computed from weights alone. A cache that a later call filled, such as one for each batch size, was served for good ([195](bugs/195-tower-reached-by-a-global.md)).

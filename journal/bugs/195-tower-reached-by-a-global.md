@@ -17,4 +17,6 @@ A forward hook came first: it missed plain reads, and broke `torch.jit.script`. 
 
 **Later calls.** A result that a later call than the first put in a global was still missed. [A call is now traced from where it takes a weight](../tracing-from-a-taking.md), and `test_a_result_that_a_later_call_caches_outside_the_model_raises` passes.
 
-**What remains.** The same in compiled code, or with a weight that is not taken from an ordinary layer: `test_a_result_that_a_later_compiled_call_caches_outside_the_model_raises` is expected to fail.
+**Compiled calls, and results mixed with other tensors.** [A cache is now judged where it is read](../caches-outside-the-model.md), however it was made. `test_a_result_that_a_later_compiled_call_caches_outside_the_model_raises` passes.
+
+**What remains.** A cache that is no tensor: `test_a_cache_outside_the_model_that_is_no_tensor_raises` is expected to fail. That entry names the search's other limits.

@@ -90,6 +90,7 @@ def test_a_ranker_follows_its_trainer(reader, eventually, retrain, ranker_of, ho
         trained = retrain()
         with torch.no_grad():
             eventually(lambda: torch.equal(ranker(ids), trained(ids)))  # noqa: B023
+            assert torch.equal(ranker(ids), trained(ids))  # The first call after a refresh is not compiled.
     assert len(graphs) == (how in ("compiled", "one graph"))
 
 

@@ -14,7 +14,6 @@ from torch.utils.flop_counter import FlopCounterMode
 
 import freshet.torch
 from freshet.local import Cluster
-from freshet.torch.tracing import Trace
 
 X = torch.randn(3, 5, 4, generator=torch.Generator().manual_seed(0))
 REPLACED = "that the Ranker has replaced"
@@ -383,7 +382,7 @@ class Scoring(nn.Module):
         return score(self, *arguments)
 
 
-def test_a_later_call_is_traced_however_it_takes_the_weight_that_it_caches(reader, publish):
+def test_what_a_later_call_caches_raises_however_it_has_taken_the_weight(reader, publish):
     scores = [
         in_a_variable,
         in_inference_mode,
@@ -407,25 +406,6 @@ def test_a_later_call_is_traced_however_it_takes_the_weight_that_it_caches(reade
             with pytest.raises(ValueError, match=REPLACED):
                 ranker(score, kept)
             assert torch.equal(ranker(score, None), trained(score, None))
-
-
-def test_code_that_uses_a_weight_up_is_traced_only_once(reader, publish, monkeypatch):
-    starts, real = [], Trace.start
-    monkeypatch.setattr(Trace, "start", lambda trace: starts.append(None) or real(trace))
-    scores = [
-        lambda model: model.layer(X),
-        lambda model: nn.functional.linear(X, model.layer.weight, model.layer.bias),
-        lambda model: X @ model.layer.weight.softmax(1).t() + model.layer.bias,
-    ]
-    publish(Scoring())
-    ranker = ranker_of(reader, Scoring())
-    for _ in range(2):
-        trained = publish(Scoring())
-        ranker.refresh()
-        with torch.no_grad():
-            for score in 20 * scores:
-                assert torch.equal(ranker(score), trained(score))
-    assert len(starts) == len(scores) + 1  # and the first call after the second refresh
 
 
 def test_a_state_that_began_as_a_weight_may_be_passed_back_after_a_refresh(reader, publish):
@@ -469,6 +449,7 @@ def caching(fill):
 FILLS = {
     "alone": lambda layer, _: layer.weight.clone(),
     "in place": lambda layer, kept: kept.copy_(layer.weight),
+    "through data": lambda layer, kept: (kept.data.copy_(layer.weight), kept)[1],
     "with a constant": lambda layer, _: layer.weight @ torch.eye(4),
     "with items": lambda layer, _: layer(X[0, :4]).T,
 }
@@ -509,15 +490,63 @@ def test_constants_inputs_and_fixed_tensors_outside_the_model_are_served(reader,
         assert torch.equal(ranker(score, batch), trained(score, batch))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the first call after a refresh is checked")
-def test_a_cache_that_the_first_call_after_a_refresh_does_not_read_raises(reader, publish):
-    publish(Scoring())
-    ranker, score = ranker_of(reader, Scoring()), caching(FILLS["with items"])
+KEPT = {}
+
+
+class Rare(nn.Linear):
+    def cache(self):
+        return KEPT
+
+    def forward(self, x, is_rare=False):
+        if not is_rare:
+            return super().forward(x)
+        if "items" not in self.cache():
+            self.cache()["items"] = super().forward(X)
+        return super().forward(x) * self.cache()["items"]
+
+
+class RareByName(nn.Linear):
+    def forward(self, x, is_rare=False):
+        kept = globals()["kept".upper()]
+        if is_rare and "items" not in kept:
+            kept["items"] = super().forward(X)
+        return super().forward(x) * (kept["items"] if is_rare else 1)
+
+
+@pytest.mark.parametrize("compiled", [False, True])
+@pytest.mark.parametrize("kind", [Rare, RareByName])
+def test_a_cache_that_the_first_call_after_a_refresh_does_not_read_raises(reader, publish, kind, compiled):
+    KEPT.clear()
+    publish(nn.Linear(4, 1))
+    ranker = ranker_of(reader, kind(4, 1))
+    if compiled:
+        ranker.compile(backend="aot_eager")
     with torch.no_grad():
-        for fills in False, True:
-            ranker(score, fills)
-        publish(Scoring())
+        for is_rare in False, True:
+            ranker(X, is_rare)
+        trained = publish(nn.Linear(4, 1))
         ranker.refresh()
-        ranker(lambda model: model.layer(X))
+        for _ in range(2):
+            assert torch.equal(ranker(X), trained(X))
         with pytest.raises(ValueError, match=REPLACED):
-            ranker(score)
+            ranker(X, True)
+        KEPT.clear()
+        for _ in range(2):
+            assert torch.equal(ranker(X, True), trained(X) * trained(X))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a trace sees only tensors")
+def test_a_cache_outside_the_model_that_is_no_tensor_raises(reader, publish):
+    kept = []
+
+    def score(model):
+        kept[:] = kept or model.layer.weight.tolist()
+        return X @ torch.tensor(kept).T
+
+    publish(Scoring())
+    ranker = ranker_of(reader, Scoring())
+    ranker(score)
+    publish(Scoring())
+    ranker.refresh()
+    with pytest.raises(ValueError, match=REPLACED):
+        ranker(score)

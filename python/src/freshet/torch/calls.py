@@ -6,14 +6,14 @@ global variable, keeps its old weights or its old release. So these check, as th
 
 import threading
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 from freshet.reader import Reader
 
 if TYPE_CHECKING:
     from freshet.torch.old_weights import OldWeights
-    from freshet.torch.takings import Takings
+    from freshet.torch.outside import Check
 
 
 @dataclass(frozen=True)
@@ -26,15 +26,13 @@ class Scope:
     old_weights: "OldWeights"
     #: By a table's full name, the facts of all its stand-ins as JSON, or none if a tower's record has been compared.
     stand_ins: Mapping[str, tuple[str, ...]]
-    #: Set once a traced call of this copy has read nothing doubtful from outside the model. Until then, each is traced.
-    checked: threading.Event = field(default_factory=threading.Event)
+    #: Whether its calls could read a cache outside the model.
+    check: "Check"
 
 
 class _ThisThread(threading.local):
     def __init__(self) -> None:
         self.scope: Scope | None = None
-        #: Set once the call is traced.
-        self.takings: Takings | None = None
 
 
 this_thread = _ThisThread()

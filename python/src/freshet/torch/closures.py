@@ -6,18 +6,21 @@ names the original by a global variable. And a view of a weight, such as `weight
 in the original.
 
 A Ranker searches once, when it is made, so that such a model is refused before it serves or is sent to another
-process. Whatever a program does later is caught by old_weights.
+process. Whatever a program does later is caught by old_weights, and by outside, which searches after each refresh.
 """
 
 import contextlib
 import contextvars
 import dis
+import functools
 import gc
 import importlib.util
+import itertools
 import sys
 import types
 import weakref
 from collections.abc import Callable, Collection, Iterable, Iterator
+from typing import cast
 
 import torch
 from torch import nn
@@ -30,6 +33,51 @@ _HOLDER_MODULES = {"_thread", "collections", "functools", "weakref"}
 _METHOD_WRAPPERS = (property, staticmethod, classmethod)
 #: Their code cannot name the user's variables, and following it would lead to the whole process.
 _LIBRARIES = sys.stdlib_module_names | {"fbgemm_gpu", "freshet", "numpy", "torch", "torchrec"}
+#: Code that has any of these names may reach a variable whose name it computes.
+_COMPUTED_NAMES = {"globals", "eval", "exec", "__import__", "import_module", "__globals__", "_getframe"}
+
+
+def tensors_within_reach(roots: Iterable[object]) -> list[torch.Tensor] | None:
+    """Those that the objects or their code can reach. It returns None if the code could reach others too."""
+    tensors, seen = [], dict[int, object]()
+    for value in _reachable(list(roots), seen, _referents_in_libraries_too):
+        if issubclass(type(value), torch.Tensor):
+            tensors.append(value)
+        elif type(value) is types.FunctionType and _computes_names(value):
+            return None
+    return cast(list[torch.Tensor], tensors)
+
+
+def _referents_in_libraries_too(value: object) -> Iterable[object]:
+    """A queue or a tensor of a subclass can hold a cache as well as a dict can."""
+    is_data = not issubclass(type(value), (type, types.ModuleType, types.FunctionType, types.FrameType))
+    is_ours = str(type(value).__module__).startswith("freshet.")
+    return [] if is_ours else _referents(value) or (gc.get_referents(value) if is_data else [])
+
+
+def _computes_names(function: types.FunctionType) -> bool:
+    """That includes handing one of the user's modules to other code, as in getattr(module, name)."""
+    if is_library(function.__globals__.get("__name__")):
+        return False
+    codes = [function.__code__]
+    for code in codes:
+        codes += [constant for constant in code.co_consts if isinstance(constant, types.CodeType)]
+        for this, following in itertools.pairwise(_instructions(code)):
+            attribute = following.argval if following.opname in ("LOAD_ATTR", "LOAD_METHOD") else "__dict__"
+            if attribute in _COMPUTED_NAMES - {"eval"}:
+                return True
+            if this.opname == "LOAD_GLOBAL":
+                named = function.__globals__.get(this.argval)
+                is_users = type(named) is types.ModuleType and not is_library(named.__name__)
+                is_registry = named is sys and attribute == "modules"
+                if this.argval in _COMPUTED_NAMES or is_registry or (is_users and attribute == "__dict__"):
+                    return True
+    return False
+
+
+@functools.lru_cache(maxsize=8192)
+def _instructions(code: types.CodeType) -> list[dis.Instruction]:
+    return [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
 
 
 def attributes_leading_to(originals: Iterable[object], copied: nn.Module) -> Iterator[str]:
@@ -58,18 +106,20 @@ def _find_attributes(model: nn.Module, is_wanted: Callable[[object], bool]) -> I
         for name, value in [*attributes.items(), *_class_attributes(type(part))]:
             if f"{name}_orig" in part._parameters:
                 continue  # spectral_norm and pruning compute it again for each call.
-            if any(map(is_wanted, _reachable(value, seen))):
+            if any(map(is_wanted, _reachable(value, seen, _referents))):
                 yield f"{path}.{name}".lstrip(".")
 
 
-def _reachable(start: object, seen: dict[int, object]) -> Iterator[object]:
+def _reachable(
+    start: object, seen: dict[int, object], referents: Callable[[object], Iterable[object]]
+) -> Iterator[object]:
     pending = [start]
     while pending:
         value = pending.pop()
         if id(value) not in seen:
             seen[id(value)] = value
             yield value
-            pending += _referents(value)
+            pending += referents(value)
 
 
 def _referents(value: object) -> Iterable[object]:
@@ -90,22 +140,22 @@ def _referents(value: object) -> Iterable[object]:
         return []  # _globals_used takes what is named of it.
     if kind is types.FunctionType:
         assert isinstance(value, types.FunctionType)
-        return [value.__closure__, value.__defaults__, value.__kwdefaults__, *_globals_used(value)]
+        return [value.__closure__, value.__defaults__, value.__kwdefaults__, value.__dict__, *_globals_used(value)]
     if issubclass(kind, type):
         assert isinstance(value, type)
         return [attribute for _, attribute in _class_attributes(value)]
-    if issubclass(kind, (nn.Module, types.SimpleNamespace)) or not _is_library(kind.__module__):
+    if issubclass(kind, (nn.Module, types.SimpleNamespace)) or not is_library(kind.__module__):
         return [kind, *gc.get_referents(value)]
     return []
 
 
 def _class_attributes(kind: type) -> list[tuple[str, object]]:
-    return [item for base in kind.__mro__ if not _is_library(base.__module__) for item in vars(base).copy().items()]
+    return [item for base in kind.__mro__ if not is_library(base.__module__) for item in vars(base).copy().items()]
 
 
 def _globals_used(function: types.FunctionType) -> Iterator[object]:
     """What the function's code names as `tower`, or as `models.tower` where models was imported."""
-    if _is_library(function.__globals__.get("__name__")):
+    if is_library(function.__globals__.get("__name__")):
         return
     pending = [function.__code__]
     while pending:
@@ -113,34 +163,34 @@ def _globals_used(function: types.FunctionType) -> Iterator[object]:
         pending += [constant for constant in code.co_consts if isinstance(constant, types.CodeType)]
         yield from _imports_used(code, function.__globals__.get("__package__"))
         named: object = None
-        for instruction in dis.get_instructions(code):
+        for instruction in _instructions(code):
             if instruction.opname == "LOAD_GLOBAL":
                 named = function.__globals__.get(instruction.argval)
                 if instruction.argval == "globals":  # It may compute any name. A layer is caught as it is used.
                     yield from (each for each in list(function.__globals__.values()) if addresses(each))
             elif instruction.opname in ("LOAD_ATTR", "LOAD_METHOD") and type(named) is types.ModuleType:
-                named = None if _is_library(named.__name__) else vars(named).get(instruction.argval)
-            elif instruction.opname != "EXTENDED_ARG":
+                named = None if is_library(named.__name__) else vars(named).get(instruction.argval)
+            else:
                 named = None
             yield named
 
 
 def _imports_used(code: types.CodeType, package: str | None) -> Iterator[object]:
     """Of the user's modules that the code imports for itself, whatever has a name that occurs in it."""
-    instructions = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
+    instructions = _instructions(code)
     for at, instruction in enumerate(instructions):
         if instruction.opname != "IMPORT_NAME":
             continue
         dots = "." * instructions[at - 2].argval  # An import's level is pushed first, and then its names.
         with contextlib.suppress(ImportError, KeyError):
             name = importlib.util.resolve_name(dots + instruction.argval, package)
-            pending = [] if _is_library(name) else [sys.modules[name]]
+            pending = [] if is_library(name) else [sys.modules[name]]
             for module in pending:
                 used = [getattr(module, "__dict__", {}).get(each) for each in code.co_names]
                 modules = [each for each in used if type(each) is types.ModuleType]
-                pending += [each for each in modules if each not in pending and not _is_library(each.__name__)]
+                pending += [each for each in modules if each not in pending and not is_library(each.__name__)]
                 yield from used
 
 
-def _is_library(module: object) -> bool:
+def is_library(module: object) -> bool:
     return str(module).partition(".")[0] in _LIBRARIES

@@ -18,14 +18,12 @@ import threading
 import time
 import weakref
 from collections.abc import Collection, Iterable, Iterator
-from types import CodeType
 from typing import Any
 
 import torch
 from torch import nn
 
 from freshet.torch import calls
-from freshet.torch.takings import Place, Takings, Watch
 from freshet.torch.tracing import Memory, Trace, has_memory
 
 #: After so many seconds of traced calls, the program is told why they are slower.
@@ -52,8 +50,6 @@ class OldWeights:
         self._weights: Collection[torch.Tensor] = ()
         #: What a call has computed from weights alone, with those weights. It is replaced as soon as one of them is.
         self._derived: dict[Memory, frozenset[Memory]] = {}
-        #: Where the model's code may take a weight without being traced. See takings.py.
-        self.safe_places: dict[Place, CodeType] = {}
 
     def serve(self, weights: Collection[torch.Tensor], tensors: Iterable[torch.Tensor]) -> None:
         """Notes the tensors that serve from now on. Any weight that served and is not among them is replaced."""
@@ -83,15 +79,10 @@ class OldWeights:
                 self._none_held_at, self._warn_at = events, None
             return Trace(held, _memories(self._weights), _memories(self._serving.values())) if held or anyway else None
 
-    def trace_of_results(self) -> Trace:
-        """Returns a trace for the rest of a call that began while no replaced weight was held."""
-        with self.lock:
-            return Trace((), _memories(self._weights), _memories(self._serving.values()))
-
-    def end_trace(self, takings: Takings) -> None:
+    def end_trace(self, trace: Trace) -> None:
         """Only what has outlived the call matters."""
-        self.safe_places.update(takings.end())
-        if kept := takings.trace.kept():
+        trace.stop()
+        if kept := trace.kept():
             with self.lock:
                 self._derived |= kept
                 self.note_event()
@@ -115,7 +106,7 @@ class OldWeights:
         """
         for layer, kind, names in layers:
             tensors = getattr(layer, kind)
-            if type(tensors) in (dict, collections.OrderedDict, Watch):
+            if type(tensors) in (dict, collections.OrderedDict):
                 tensors = _Guard(tensors, layer)
                 setattr(layer, kind, tensors)
             if isinstance(tensors, _Guard):  # TorchScript's cannot be guarded, so they count as held.

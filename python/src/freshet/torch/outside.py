@@ -2,19 +2,46 @@
 
 Nothing shows what an untraced call has computed a tensor from. So a tensor outside the model and the call's inputs is
 trusted only if it is declared as fixed, or has not changed since before the Ranker's first call.
+
+A traced call that reads any other raises. After a refresh, all calls are traced until one has passed and a search has
+shown that the model's code can reach no such tensor.
 """
 
 import gc
+import hashlib
+import logging
+import threading
 import types
 import weakref
 from collections.abc import Iterable, Iterator
+from typing import Any
 
 import torch
 
+from freshet.torch.closures import is_library, tensors_within_reach
 from freshet.torch.tracing import Memory, Storage, Trace, has_memory, writes_to
 
 _CODE = (type, types.ModuleType, types.FunctionType, types.BuiltinFunctionType, types.FrameType)
 _SCALARS = {int, float, bool, str, bytes, type(None)}
+
+_log = logging.getLogger("freshet")
+
+
+class Check:
+    """How far it is known that the calls of one copy of the model cannot read what older copies have left outside."""
+
+    def __init__(self) -> None:
+        self.has_passed_a_call = False
+        #: What the search has found that is not trusted. It is None before the search, and if that cannot tell.
+        self.suspects: list[Storage] | None = None
+        #: Taken once by whoever searches, and never released.
+        self.searched = threading.Lock()
+        #: What its own traced calls have made and kept. That comes from no older weights.
+        self.own: set[Storage] = set()
+
+    def is_done(self) -> bool:
+        suspects = self.suspects
+        return self.has_passed_a_call and suspects is not None and all(each() is None for each in suspects)
 
 
 class Outside:
@@ -24,9 +51,50 @@ class Outside:
         self.fixed: set[Storage] = set()
         #: For each storage, the counts of writes that its tensors had when it was found.
         self._constants: dict[Storage, set[int]] = {}
-        self._has_looked = False
+        self._digests: dict[Memory, bytes] = {}
+        self._rewritten: set[Storage] = set()
+        self._has_looked = self._has_warned = False
+        #: The classes and functions that calls have been given, by id. Their code may keep a cache too.
+        self._code_given: weakref.WeakValueDictionary[int, object] = weakref.WeakValueDictionary()
 
-    def note_constants(self) -> None:
+    def note_arguments(self, arguments: Iterable[object]) -> None:
+        for each in arguments:
+            if type(each) is not torch.Tensor:
+                code = each if type(each) is types.FunctionType else type(each)
+                if id(code) not in self._code_given:
+                    self._code_given[id(code)] = code
+
+    def search(self, model: object) -> list[Storage] | None:
+        """What the model's code can reach outside it that is not trusted, or None if that cannot be told."""
+        tensors = tensors_within_reach([model, *(each() for each in self._code_given.valuerefs())])
+        if tensors is None:
+            if not self._has_warned:
+                _log.warning(
+                    "the ranker's calls are traced, and not compiled, because the model's code may compute the names "
+                    "of variables, as with globals() or getattr of a module, and so could hide a cache"
+                )
+            self._has_warned = True
+            return None
+        if not self._has_looked:  # No call has come yet.
+            return []
+        known = self.fixed.union(map(storage_of, tensors_of([model])))
+        outside = [each for each in tensors if has_memory(each) and storage_of(each) not in known]
+        return [storage_of(each) for each in outside if not self._is_constant(each)]
+
+    def _is_constant(self, tensor: torch.Tensor) -> bool:
+        """PyTorch counts no write that goes through `.data` or NumPy, so this compares the contents too."""
+        if not self._trusts(storage_of(tensor), writes_to(tensor)):
+            return False
+        digest = _digest(tensor)
+        if self._digests.setdefault(Memory.of(tensor), digest) != digest:
+            self._rewritten.add(storage_of(tensor))
+        return storage_of(tensor) not in self._rewritten
+
+    def _trusts(self, storage: Storage, writes: int) -> bool:
+        is_unwritten = writes in self._constants.get(storage, ()) and storage not in self._rewritten
+        return is_unwritten or storage in self.fixed
+
+    def note_constants(self, model: object) -> None:
         """Comes before the first call, when no tensor of the process can be a result of weights that have served."""
         if not self._has_looked:
             kinds = {torch.Tensor, torch.nn.Parameter}
@@ -34,6 +102,7 @@ class Outside:
                 if torch._C._has_storage(tensor):
                     self._constants.setdefault(storage_of(tensor), set()).add(writes_to(tensor))
             self._has_looked = True
+            self.search(model)  # It takes the first digests.
 
     def learn(self, trace: Trace, *, is_first: bool) -> None:
         """Trusts what a call has made from nothing, such as a mask. The first also shows what only C++ refers to."""
@@ -45,12 +114,12 @@ class Outside:
             if storage() is not None and storage not in trace.written
         }
 
-    def doubtful(self, trace: Trace, owners: Iterable[object]) -> list[Memory]:
+    def doubtful(self, trace: Trace, check: Check, owners: Iterable[object]) -> list[Memory]:
         """What a call has read that outlives it, is not trusted, and does not belong to any of the owners."""
         doubts = {
             storage: memory
             for storage, (memory, writes) in trace.read.items()
-            if storage() is not None and storage not in self.fixed and writes not in self._constants.get(storage, ())
+            if storage() is not None and storage not in check.own and not self._trusts(storage, writes)
         }
         for tensor in tensors_of(owners):
             if not doubts:
@@ -68,19 +137,37 @@ def tensors_of(owners: Iterable[object]) -> Iterator[torch.Tensor]:
     seen: dict[int, object] = {}
     level = list(owners)
     while level:
-        new = {id(each): each for each in level if id(each) not in seen and not issubclass(type(each), _CODE)}
+        new = {id(each): each for each in level if id(each) not in seen and _is_data(type(each))}
         seen |= new
         yield from (each for each in new.values() if has_memory(each))  # type: ignore[misc]
         level = gc.get_referents(*new.values())
 
 
+def _digest(tensor: torch.Tensor) -> bytes:
+    values = tensor.int_repr() if tensor.is_quantized else tensor.detach()
+    flat = torch.empty(values.shape, dtype=values.dtype, device="cpu").copy_(values).view(-1)
+    return hashlib.sha256(flat.view(torch.uint8).numpy().data).digest()
+
+
+def _is_data(kind: type) -> bool:
+    """A reader leads to much of the process, and holds nothing of a model's."""
+    return not issubclass(kind, _CODE) and not str(kind.__module__).startswith("freshet.")
+
+
 def floats_in(containers: Iterable[object], depth: int = 4) -> dict[int, torch.Tensor]:
-    """By id, the floating-point tensors in some lists, dicts and tuples. Each call that is given any comes here."""
+    """By id, the floating-point tensors in some lists, dicts, tuples and objects of the user's classes."""
     found: dict[int, torch.Tensor] = {}
     for container in containers:
-        if isinstance(container, (list, tuple, dict)) and depth:
-            values = list(container.values() if isinstance(container, dict) else container)
-            if not _SCALARS.issuperset(map(type, values)):
-                found |= {id(each): each for each in values if has_memory(each) and each.is_floating_point()}
-                found |= floats_in(values, depth - 1)
+        values = _values_of(container) if depth else []
+        if not _SCALARS.issuperset(map(type, values)):
+            found |= {id(each): each for each in values if has_memory(each) and each.is_floating_point()}
+            found |= floats_in(values, depth - 1)
     return found
+
+
+def _values_of(container: object) -> list[Any]:
+    if isinstance(container, (list, tuple, dict)):
+        return list(container.values() if isinstance(container, dict) else container)
+    if type(container) is types.SimpleNamespace or not is_library(type(container).__module__):
+        return list(getattr(container, "__dict__", {}).values())
+    return []

@@ -34,11 +34,10 @@ from freshet.torch.model_copies import ModelCopy, Retired, copy_model, take_sett
 from freshet.torch.modes import redo_eval, tensors_that_modes_may_change, undo_eval
 from freshet.torch.moments import untraced
 from freshet.torch.old_weights import OldWeights, layers_with
-from freshet.torch.outside import Outside, floats_in, storage_of, tensors_of
+from freshet.torch.outside import Check, Outside, floats_in, storage_of, tensors_of
 from freshet.torch.record import Record
 from freshet.torch.serving import LoadedTower, announce_load, listens_for_loads, load_tower
 from freshet.torch.stand_ins import ConnectedModule
-from freshet.torch.takings import Takings, watch
 from freshet.torch.tracing import Trace, has_memory, stale_read, uncompiled
 from freshet.torch.unsaved import check_unsaved, sketches_in
 
@@ -47,6 +46,9 @@ from freshet.torch.unsaved import check_unsaved, sketches_in
 _GRACE = 10.0
 #: The least pause between two refreshes that come early, because the layers are near the bound.
 _LEAST_PAUSE = 0.1
+#: For how long a refresh waits for the calls of the copy that it has replaced. Later, a call makes the search.
+_SEARCH_WAIT = 0.1
+_TENSOR = {torch.Tensor}
 _THREAD_NAME = "freshet-ranker"
 
 _log = logging.getLogger("freshet")
@@ -62,7 +64,8 @@ class Ranker(ConnectedModule):
 
     A parameter, buffer or plain tensor that no tower carries is refused, since it would be served untrained. fixed
     lists the modules and tensors that have their final values already. A call that reads a replaced weight raises.
-    So does the first call after a refresh, if it reads a new or changed tensor outside the model that is not in fixed.
+    So does one that reads a tensor outside the model which was made or written between its first call and the last
+    refresh, unless that is an argument or is in fixed.
 
     When another release becomes live, a refresh moves the towers and all stand-ins to it together, if the model fits
     it. With a reader from in_release, it stays with that release.
@@ -150,20 +153,23 @@ class Ranker(ConnectedModule):
         self, serving: ModelCopy, scope: calls.Scope, trace: Trace | None, args: Any, kwargs: Any
     ) -> Any:
         thread = calls.this_thread
-        outer = thread.scope, thread.takings
-        given = _floats_given(args, kwargs)
+        outer, given = thread.scope, None
+        if kwargs or not _TENSOR.issuperset(map(type, args)):
+            given = self._note_given(args, kwargs)
         try:
-            thread.scope, thread.takings = scope, None
+            thread.scope = scope
             if trace:
                 return self._call_traced(trace, serving, scope, args, kwargs)
             return self._refresher.call(serving.model, *args, **kwargs)
         finally:
-            takings = thread.takings
-            thread.scope, thread.takings = outer
-            if takings:
-                self._end_trace(takings)
+            thread.scope = outer
             if given is not None:
                 self._note_left(serving, given, args, kwargs)
+
+    @untraced
+    def _note_given(self, args: Any, kwargs: Any) -> dict[int, torch.Tensor]:
+        self._refresher.outside.note_arguments((*args, *kwargs.values()))
+        return floats_in((*args, *kwargs.values()))
 
     @untraced
     def _note_left(self, serving: ModelCopy, given: dict[int, torch.Tensor], args: Any, kwargs: Any) -> None:
@@ -175,31 +181,30 @@ class Ranker(ConnectedModule):
             self._refresher.old_weights.note_left(left, tower_tensors(serving.model, self._paths.values()))
 
     @untraced
-    def _end_trace(self, takings: Takings) -> None:
-        self._refresher.old_weights.end_trace(takings)
-
-    @untraced
     def _call_traced(self, trace: Trace, serving: ModelCopy, scope: calls.Scope, args: Any, kwargs: Any) -> Any:
         """It is not compiled, since a compiled kernel does not show what it reads."""
         refresher = self._refresher
-        is_first, is_checked = not refresher.has_answered, scope.checked.is_set()
+        is_first, check = not refresher.has_answered, scope.check
+        is_judged = not is_first and not check.is_done()
+        refresher.search_outside(serving, scope)
         with refresher.old_weights.lock:
-            refresher.outside.note_constants()
-        inputs = [] if is_checked else list(tensors_of([args, kwargs]))
-        calls.this_thread.takings = Takings(trace)
+            refresher.outside.note_constants(serving.model)
+        inputs = list(tensors_of([args, kwargs])) if is_judged else []
         trace.start()
-        with uncompiled():
-            answer = serving.model(*args, **kwargs)
-        if isinstance(answer, torch.Tensor):
-            trace.note_read(answer)
+        try:
+            with uncompiled():
+                answer = serving.model(*args, **kwargs)
+            if isinstance(answer, torch.Tensor):
+                trace.note_read(answer)
+        finally:
+            refresher.old_weights.end_trace(trace)
         with refresher.old_weights.lock:
-            doubtful = [] if is_first or is_checked else refresher.outside.doubtful(trace, [inputs, serving])
-            if doubtful:
+            if is_judged and (doubtful := refresher.outside.doubtful(trace, check, [inputs, serving.model])):
                 refresher.old_weights.condemn(doubtful)
                 raise stale_read()
             refresher.outside.learn(trace, is_first=is_first)
-        refresher.has_answered = True
-        scope.checked.set()
+            check.own = {storage for storage in check.own | trace.made if storage() is not None}
+        refresher.has_answered = check.has_passed_a_call = True
         return answer
 
     def compile(self, *args: Any, **kwargs: Any) -> None:
@@ -230,6 +235,7 @@ class Ranker(ConnectedModule):
                     self._refresher.warned_of = reader.release
                 self._load(reader.in_release(serving))
             self._refresher.refreshed_at = start
+            self._refresher.search_after_older_calls()
 
     def _wanted_reader(self) -> Reader:
         if self._exported_release:
@@ -256,7 +262,8 @@ class Ranker(ConnectedModule):
             self._refresher.call = self._refresher.make_call()
         # A host that is a little behind may have answered the second time.
         if moves or all(version >= self.versions[table] for table, version in loaded.items()):
-            self._serve(template, calls.Scope(reader, self._refresher.old_weights, stand_ins), self.versions | loaded)
+            scope = calls.Scope(reader, self._refresher.old_weights, stand_ins, Check())
+            self._serve(template, scope, self.versions | loaded)
             self._refresher.records = records
             self._refresher.lifetimes |= {name: tower.lifetime for name, tower in towers.items()}
 
@@ -292,13 +299,13 @@ class Ranker(ConnectedModule):
         wait_for_gpus(fresh.on_gpus())  # Calls may come on other streams than the one that has loaded it.
         weights = tower_tensors(fresh.model, self._paths.values())
         layers = layers_with(weights, fresh.modules)
-        watch(layers)
         # Once this copy has been replaced, and its last call has ended, no call has a right to its layers.
         weakref.finalize(scope, refresher.old_weights.guard, layers).atexit = False
         if refresher.serving:
             refresher.retired.add(refresher.serving[0])
         with refresher.old_weights.lock:
             refresher.old_weights.serve(weights, [*fresh.state(), *template.state()])
+            refresher.scopes = [*(each for each in refresher.scopes if each()), weakref.ref(scope)]
             refresher.serving = fresh, scope
         self._guard(self._template)
         self._template, self.model, refresher.versions = template, fresh.model, versions
@@ -337,12 +344,12 @@ class Ranker(ConnectedModule):
         # A refresh tells old_weights before it serves. So whoever sees the new copy sees that weights were replaced.
         serving = refresher.serving
         assert serving
-        if serving[1].checked.is_set() and not refresher.old_weights.may_be_held():
+        if serving[1].check.is_done() and not refresher.old_weights.may_be_held():
             return *serving, None
         with refresher.old_weights.lock:
             serving = refresher.serving
             assert serving
-            return *serving, refresher.old_weights.trace(anyway=not serving[1].checked.is_set())
+            return *serving, refresher.old_weights.trace(anyway=not serving[1].check.is_done())
 
     def _refresh_if_overdue(self) -> None:
         with self._refresher.lock:
@@ -371,6 +378,8 @@ class _Refresher:
         self.serving: tuple[ModelCopy, calls.Scope] | None = None
         self.old_weights = OldWeights()
         self.outside = Outside()
+        #: Those that may still have calls.
+        self.scopes: list[weakref.ref[calls.Scope]] = []
         self.has_answered = False  # whether a traced call has
         self.retired = Retired()
         self.versions: dict[str, int] = {}
@@ -388,6 +397,22 @@ class _Refresher:
 
     def __reduce__(self) -> tuple[type, tuple[()]]:
         return _Refresher, ()
+
+    def search_outside(self, serving: ModelCopy, scope: calls.Scope) -> None:
+        """Searches once for each copy, when no call of an older one can leave anything more."""
+        if not self._has_other_calls(scope) and scope.check.searched.acquire(blocking=False):
+            scope.check.suspects = self.outside.search(serving.model)
+
+    def search_after_older_calls(self) -> None:
+        """This spares a request the search."""
+        if self.serving:
+            deadline = time.monotonic() + _SEARCH_WAIT
+            while self._has_other_calls(self.serving[1]) and time.monotonic() < deadline:
+                time.sleep(0.001)
+            self.search_outside(*self.serving)
+
+    def _has_other_calls(self, scope: calls.Scope) -> bool:
+        return any((other := each()) is not None and other is not scope for each in self.scopes)
 
     def time_to_the_bound(self) -> float:
         return min(map(Lifetime.left, list(self.lifetimes.values())), default=math.inf)
@@ -450,13 +475,6 @@ def _end_threads() -> None:
     for thread in threading.enumerate():
         if thread.name == _THREAD_NAME:
             thread.join()
-
-
-@untraced
-def _floats_given(args: Any, kwargs: Any) -> dict[int, torch.Tensor] | None:
-    """Those in a call's lists and dicts, or None if it has none of these."""
-    containers = [each for each in (*args, *kwargs.values()) if isinstance(each, (list, tuple, dict))]
-    return floats_in(containers) if containers else None
 
 
 def _call(model: nn.Module, /, *args: Any, **kwargs: Any) -> Any:

@@ -5,7 +5,7 @@ import contextlib
 import functools
 import itertools
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple, Self
 
 import torch
@@ -90,34 +90,18 @@ class Trace(TorchDispatchMode):
             self._sources[memory.storage] = self._sources.get(memory.storage, frozenset()) | {memory}
         #: Each result of weights alone, with those weights.
         self._derived: dict[Memory, frozenset[Memory]] = {}
-        #: Hears of each operator, with the weights that it combines with the call's input.
-        self.on_operator: Callable[[frozenset[Memory]], None] | None = None
         #: What the call has read and not made, each with its count of writes at that time.
         self.read: dict[Storage, tuple[Memory, int]] = {}
         self.written: set[Storage] = set()
         #: What it has made from no tensor that it was given or has found, each with its count of writes.
         self.from_nothing: dict[Storage, int] = {}
-        self._made: set[Storage] = set()
-        self._has_started = False
+        self.made: set[Storage] = set()
 
     def start(self) -> None:
-        """`with` would set flags of the whole process, which two threads can leave set for good.
-
-        It goes below all other modes, since the model may be inside one that it is going to leave.
-        """
-        self._has_started = True
+        """`with` would set flags of the whole process, which two threads can leave set for good."""
         _set_modes([self, *self._other_modes()])
 
-    def listen(self, weight: Memory) -> None:
-        """Starts it if need be. The weight may be of a copy that has been replaced during the call."""
-        self._sources.setdefault(weight.storage, frozenset([weight]))
-        # Leaving inference mode puts back the dispatch keys from before it, and so switches off a mode begun inside.
-        is_off = not torch._C._dispatch_tls_is_dispatch_key_included(_Key.Python)
-        if not self._has_started or (is_off and self in _get_current_dispatch_mode_stack()):
-            self.start()
-
     def stop(self) -> None:
-        self.on_operator = None
         _set_modes(self._other_modes())
         torch.clear_autocast_cache()  # Its casts of the weights would pass for a cache of the model's.
 
@@ -146,8 +130,6 @@ class Trace(TorchDispatchMode):
                 has_input = True
             else:
                 sources |= more
-        if self.on_operator:
-            self.on_operator(sources if has_input else frozenset())
         with _as_if_untraced(operator):
             result = operator(*args, **(kwargs or {}))
         is_mutable = getattr(getattr(operator, "_schema", None), "is_mutable", False)
@@ -168,7 +150,7 @@ class Trace(TorchDispatchMode):
         if self._replaced.overlap(span):
             raise stale_read()
         storage = weakref.ref(tensor.untyped_storage())
-        if not (is_new or storage in self._made or storage in self._sources or storage in self.read):
+        if not (is_new or storage in self.made or storage in self._sources or storage in self.read):
             self.read[storage] = Memory(storage, span), writes_to(tensor)
         return storage
 
@@ -177,7 +159,7 @@ class Trace(TorchDispatchMode):
         for tensor in filter(has_memory, _tensors_in([result])):
             storage = weakref.ref(tensor.untyped_storage())
             if storage not in given:
-                self._made.add(storage)
+                self.made.add(storage)
                 if is_from_nothing:
                     self.from_nothing[storage] = writes_to(tensor)
             elif is_mutable and is_from_nothing:

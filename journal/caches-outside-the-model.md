@@ -1,0 +1,34 @@
+# A cache outside the model is judged where it is read
+
+## The problem
+
+[Tracing from where a weight is taken](tracing-from-a-taking.md) missed compiled calls, TorchScript, `CACHE.copy_(self.weight)` and `self.tower(ITEMS)` ([195](bugs/195-tower-reached-by-a-global.md)). It held the last to be unfixable, since a recurrent state looks the same. But a refusal is right in both worlds, as long as the state has another way in, and arguments are one.
+
+## The rule
+
+Besides its model and its arguments, a call may read only tensors that are in `fixed`, or unchanged since before the `Ranker`'s first call. How any other was made does not matter. What a traced call made from nothing, such as a mask, is trusted too.
+
+After a refresh, calls are traced until one has passed, the older calls have ended, and a search of the model's code has found no untrusted tensor that is still alive. Code that computes names cannot be searched, so all its calls are traced. The search only decides whether to trace, so a tensor that is found and never read raises nothing.
+What a call adds to its caller's lists, dicts or objects is replaced together with its weights.
+
+## Options
+
+- **Only the first call after a refresh.** It was built first, in the commit before this entry's. A cache on a rare branch escaped, hence the search.
+- **Trace every call.** It needs no search, but costs 1.4 to 11 times a call, and forbids compiling.
+- **Look at all tensors of the process at each refresh.** Any tensor of the program would have all calls traced. This is done once, at the first call, to learn the constants.
+- **Count writes only.** PyTorch counts none through `.data`, so the search hashes constants as well.
+
+## What remains
+
+- Python numbers and NumPy copies. Refusing `item()` on results of weights would refuse most sound models. This is a known issue.
+- By reading, and without a test: the search does not follow variables of PyTorch's or Python's own modules, or the code of objects nested in arguments. A cache there is seen only when a traced call reads it.
+- A tensor that an untraced call writes in place inside its arguments passes for the caller's state.
+
+## Buffers that are not persistent
+
+A second model checked that row of "What nothing records", and it stands. A mirror is given only towers, and a checkpoint leaves such buffers out, so both trainers write the same bytes. A refusal could only ask for a declaration, and `persistent=False` and `unpublished` are that declaration already.
+
+## Tests
+
+`test_a_cache_outside_the_model_raises_however_it_was_made`, `test_a_cache_that_the_first_call_after_a_refresh_does_not_read_raises`, `test_constants_inputs_and_fixed_tensors_outside_the_model_are_served`.
+`test_code_that_uses_a_weight_up_is_traced_only_once` went with its design. Two tests that count traced calls now expect one for each refresh, and `test_a_ranker_follows_its_trainer` makes a second call so that one is compiled.
