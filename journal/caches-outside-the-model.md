@@ -11,6 +11,15 @@ Besides its model and its arguments, a call may read only tensors that are in `f
 After a refresh, calls are traced until one has passed, the older calls have ended, and a search of the model's code has found no untrusted tensor that is still alive. Code that computes names cannot be searched, so all its calls are traced. The search only decides whether to trace, so a tensor that is found and never read raises nothing.
 What a call adds to its caller's lists, dicts or objects is replaced together with its weights.
 
+Microseconds for a call by `python/bench/torch_ranker.py`, in one run on a very busy machine. The first call after each refresh costs at least as much as the last column. The search and the one look at all tensors were not timed.
+
+| tower | the bare model | ranker | traced |
+|---|---|---|---|
+| `Linear(4, 1)` | 7.3 | 19.6 | 193 |
+| three layers, 100 inputs | 489 | 513 | 879 |
+| 50 layers of 16 | 231 | 227 | 3,043 |
+| three layers with `weight = self.weight` | 133 | 178 | 421 |
+
 ## Options
 
 - **Only the first call after a refresh.** It was built first, in the commit before this entry's. A cache on a rare branch escaped, hence the search.
