@@ -5,5 +5,5 @@
 - **How it showed.** A model with no tower was replaced by one with `mode="mean"`. The origin was restored from before that, overridden and reopened. The regions had handed the later receipt back, so stand-ins with `mean` scored the backup's rows, and the right ones raised.
 - **Fix.** A load or a rollback that gives a table other options is one without which the table must not be served, like its first load. `freshet reopen` refuses until a salvage proves it, and after `--force` hosts refuse the table until it is filled again.
 - **Rejected.** Going back to the backup's options would be wrong after a partial salvage, which leaves rows of both models.
-- **Cost.** The origin cannot read options, and the number of rows is among them. So a rescue that has lost a change of the vocabulary's size, and cannot salvage it, refuses too.
+- **A first version** took any change of the bytes for other options, so a larger vocabulary counted too. It now compares them as an import does.
 - **Test.** `TestATableNeedsTheLoadThatGaveItOtherOptions`, and the mutant `rescue-keeps-lost-options`. The refusal was also seen on the real programs.

@@ -468,6 +468,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 776: [A restore that was killed before its switch left `base` served](776-killed-restore-leaves-base-live.md)
 - 777: [A table is whole after the first of several imports in turn](777-first-of-several-imports.md) (open)
 - 778: [A killed caller's plain `Publish` without `lifetime_ms` lands over a later row](778-plain-publish-without-a-lifetime.md) (open)
+- 785: [A fixed seed passed for a checkpoint after a rollback into its run](785-seed-after-a-rollback-into-its-run.md)
 - 787: [An export of a moment, and a salvage, left a table's options out](787-export-of-a-moment-drops-options.md)
 - 788: [A rescue served a backup's rows under a lost model's options](788-lost-options-on-a-backups-rows.md)
 - 789: [An import went on over the rows of a mirror with `initial=False`](789-import-goes-on-beside-a-lazy-mirror.md)

@@ -17,13 +17,13 @@ const mostFormerOptions = 4
 type formerOptions string
 
 // notingOptions remembers the options that a receipt had until a point, if it has others now.
-// Rankers would score the rows from before that point by the new options, so the table must not be served without it.
+// If rankers would score the rows from before that point wrongly by the new options, the table must not be served without it.
 func (r Receipt) notingOptions(former string, until Point) Receipt {
 	if r.Options == former || len(until.Versions) == 0 {
 		return r
 	}
 	changes := append(strings.Fields(string(r.Former)), strconv.FormatInt(until.Versions[0].Time().UnixMicro(), 10)+":"+former)
-	if last := lastOptions(changes); r.Options != "" && last != "" && last != r.Options {
+	if last := (Receipt{Options: lastOptions(changes)}); OtherScoring(last.DecodedOptions(), r.DecodedOptions()) != "" {
 		r.Needed = until.ID
 	}
 	if len(changes) > mostFormerOptions+1 {

@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"bytes"
+	"compress/zlib"
+	"fmt"
 	"testing"
 	"time"
 
@@ -37,7 +40,7 @@ func TestATableNeedsTheLoadThatGaveItOtherOptions(t *testing.T) {
 		load := l.begin(Load{Kind: Import, Writer: "import"}, "items")
 		end := row.Version(100 * l.Revision)
 		l.edit(func(e Edit) error {
-			e.FinishLoad(load, map[string]Ending{"items": {Outcome: Replaced, Options: []byte(step.options)}}, pointAt(end))
+			e.FinishLoad(load, map[string]Ending{"items": {Outcome: Replaced, Options: packedOptions(step.options, len(moments))}}, pointAt(end))
 			return nil
 		})
 		if moments = append(moments, end.Time()); needsLastLoad() != step.isNeeded {
@@ -53,4 +56,16 @@ func TestATableNeedsTheLoadThatGaveItOtherOptions(t *testing.T) {
 	if !needsLastLoad() {
 		t.Error("a rollback to other options is not needed")
 	}
+}
+
+// packedOptions returns those of a PyTorch mirror, or none for no mode.
+func packedOptions(mode string, rows int) []byte {
+	if mode == "" {
+		return nil
+	}
+	var packed bytes.Buffer
+	w := zlib.NewWriter(&packed)
+	_, _ = fmt.Fprintf(w, `{"mode":%q,"num_embeddings":%d}`, mode, rows) // a buffer never fails
+	_ = w.Close()
+	return packed.Bytes()
 }

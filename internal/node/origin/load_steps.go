@@ -132,7 +132,7 @@ func (s *releaseService) takeTurn(ctx context.Context, steps []*loadStep) (revis
 	if err != nil {
 		return 0, err
 	}
-	if trainers := trainerSteps(known, steps); len(trainers) > 0 {
+	if trainers := trainerSteps(known, steps, point.Versions[0]); len(trainers) > 0 {
 		if _, err := o.proposeAndWait(ctx, 0, ledger.TrainersEntry(trainers)); err != nil {
 			return 0, asStatus(err)
 		}
@@ -229,7 +229,7 @@ func (s *releaseService) tablesHeldBefore(ctx context.Context, known *catalog.Ca
 }
 
 // trainerSteps returns what group 0 must log of some steps, before the catalog changes.
-func trainerSteps(known *catalog.Catalog, steps []*loadStep) (all []ledger.TrainerStep) {
+func trainerSteps(known *catalog.Catalog, steps []*loadStep, now row.Version) (all []ledger.TrainerStep) {
 	begun := map[row.Table]bool{}
 	for _, step := range steps {
 		for _, name := range step.tables {
@@ -239,6 +239,9 @@ func trainerSteps(known *catalog.Catalog, steps []*loadStep) (all []ledger.Train
 			}
 			given := step.details[name]
 			next := ledger.TrainerStep{Table: table, Part: int(given.GetPart()), Parts: int(given.GetParts()), Finished: step.finished, FirstWeights: given.GetFirstWeights()}
+			if next.FirstWeights != 0 {
+				next.At = now
+			}
 			if next.Parts == 0 {
 				next.Writer = xxh3.HashString(step.writer)
 			}

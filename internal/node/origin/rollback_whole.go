@@ -117,12 +117,31 @@ func (s *rollbackService) openForRestoring(ctx context.Context, r ledger.Rollbac
 	if known.CheckFillable(tables) != nil {
 		return nil // it has been retired meanwhile
 	}
+	if err := s.forgetUndoneRuns(ctx, known, tables, r.To); err != nil {
+		return err
+	}
 	if _, err := s.origin.releases.takePoint(ctx); err != nil { // its versions date the opening in each group's log
 		return err
 	}
 	_, err := s.origin.releases.record(ctx, func(_ *catalog.Catalog, edit catalog.Edit) error {
 		return edit.BeginLoad(catalog.Load{Kind: catalog.Rollback}, tables, func(string) bool { return false })
 	})
+	return err
+}
+
+// forgetUndoneRuns discards the first weights of the runs that began after a restore point.
+// A mirror would take any other weights for trained ones, also those with which the restored run began.
+func (s *rollbackService) forgetUndoneRuns(ctx context.Context, known *catalog.Catalog, tables []string, to int64) error {
+	var steps []ledger.TrainerStep
+	for _, name := range tables {
+		if table := known.Tables[name]; len(s.origin.ledgers[0].FirstWeights(table)) > 0 {
+			steps = append(steps, ledger.TrainerStep{Table: table, BackTo: to})
+		}
+	}
+	if len(steps) == 0 {
+		return nil
+	}
+	_, err := s.origin.proposeAndWait(ctx, 0, ledger.TrainersEntry(steps))
 	return err
 }
 

@@ -25,6 +25,10 @@ type TrainerStep struct {
 	Forget Forget `json:",omitzero"`
 	// FirstWeights is opaque. Zero keeps the one that the part had.
 	FirstWeights uint64 `json:",omitzero"`
+	// At is a version of group 0 from just before a step that gives FirstWeights.
+	At row.Version `json:",omitzero"`
+	// BackTo, unless zero, makes this a rollback's step, which has only a Table besides. It is the restore point in Unix seconds.
+	BackTo int64 `json:",omitzero"`
 }
 
 // Forget is how much of a table's record a step discards.
@@ -47,6 +51,8 @@ type trainers struct {
 	// Writers are the unfinished trainers that have named no part.
 	Writers      []uint64       `json:",omitempty"`
 	FirstWeights map[int]uint64 `json:",omitempty"`
+	// RunBegan is the At of the last step that changed FirstWeights. Rows from before then may be of another run.
+	RunBegan row.Version `json:",omitzero"`
 }
 
 // TrainersEntry returns the entry that records some steps. It belongs in group 0.
@@ -74,6 +80,12 @@ func (l *Ledger) applyTrainers(body []byte) error {
 }
 
 func (t trainers) after(step TrainerStep) trainers {
+	if step.BackTo != 0 {
+		if step.BackTo <= t.RunBegan.Time().Unix() {
+			t.FirstWeights = nil
+		}
+		return t
+	}
 	switch step.Forget {
 	case ForgetAll:
 		t.Writers, t.Unfinished = nil, nil
@@ -105,7 +117,7 @@ func (t trainers) after(step TrainerStep) trainers {
 		all := map[int]uint64{}
 		maps.Copy(all, t.FirstWeights)
 		all[step.Part] = step.FirstWeights
-		t.FirstWeights = all
+		t.FirstWeights, t.RunBegan = all, step.At
 	}
 	return t
 }

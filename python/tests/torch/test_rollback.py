@@ -170,3 +170,36 @@ def test_neither_a_rollback_nor_an_export_brings_rows_with_other_options(videos,
         assert refused.returncode
     rows = publisher._origin(lambda: True).read(publisher.table("videos"), np.arange(16, dtype=np.uint64))
     assert b"".join(rows) == np.full((16, 4), 2, np.float32).tobytes()
+
+
+def test_a_fixed_seed_is_refused_after_a_rollback_into_its_run():
+    """The origin's record of a run's first weights is then that of the run which was undone."""
+
+    def seeded(seed):
+        torch.manual_seed(seed)
+        return nn.Embedding(500, 8)
+
+    def train(items, **options):
+        with (
+            Publisher(cluster.origin_addresses, "trainer") as publisher,
+            freshet.torch.attach(publisher, [], {"items": items}, **options),
+            torch.no_grad(),
+        ):
+            items.weight += torch.randn(500, 8) / 2
+        return nn.Embedding.from_pretrained(items.weight.detach().clone())
+
+    def go_back():
+        assert rollback(cluster, "--to", in_the_first_run)
+        assert rollback(cluster, "--resume-writers")
+
+    with Cluster([{"name": "items", "format": "fp32", "dimension": 8}]) as cluster:
+        reconfigure(cluster, lambda config: config["origin"].update(history="4m"))
+        copied = train(seeded(1))
+        in_the_first_run = next_restore_point()
+        copied = train(copied)
+        go_back()
+        train(copied)  # Within one run the record stands.
+        train(seeded(2), other_run="replace")
+        go_back()
+        with pytest.raises(ValueError, match="restarts without its checkpoint"):
+            train(seeded(1))
