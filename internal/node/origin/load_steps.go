@@ -132,7 +132,7 @@ func (s *releaseService) takeTurn(ctx context.Context, steps []*loadStep) (revis
 	if err != nil {
 		return 0, err
 	}
-	if trainers := trainerSteps(known, steps); len(trainers) > 0 {
+	if trainers := trainerSteps(known, steps, point.Versions[0]); len(trainers) > 0 {
 		if _, err := o.proposeAndWait(ctx, 0, ledger.TrainersEntry(trainers)); err != nil {
 			return 0, asStatus(err)
 		}
@@ -182,14 +182,12 @@ func (step *loadStep) leavesRowsOut(known *catalog.Catalog, name string) bool {
 	return step.load.Kind == catalog.Trainer && step.withoutRows[name] && !known.Tables[name].Dense()
 }
 
-// claim returns a beginning step's load, with the tables that it fills. A trainer replaces those.
+// claim returns a beginning step's load, with its tables. No import may go on over a trainer's rows, however few it publishes at first.
 func (step *loadStep) claim(known *catalog.Catalog) catalog.Load {
 	load := step.load
 	load.Replaces = load.Replaces || load.Kind == catalog.Trainer
 	for _, name := range step.tables {
-		if !step.leavesRowsOut(known, name) {
-			load.Tables = append(load.Tables, known.Tables[name])
-		}
+		load.Tables = append(load.Tables, known.Tables[name])
 	}
 	slices.Sort(load.Tables)
 	return load
@@ -231,7 +229,7 @@ func (s *releaseService) tablesHeldBefore(ctx context.Context, known *catalog.Ca
 }
 
 // trainerSteps returns what group 0 must log of some steps, before the catalog changes.
-func trainerSteps(known *catalog.Catalog, steps []*loadStep) (all []ledger.TrainerStep) {
+func trainerSteps(known *catalog.Catalog, steps []*loadStep, now row.Version) (all []ledger.TrainerStep) {
 	begun := map[row.Table]bool{}
 	for _, step := range steps {
 		for _, name := range step.tables {
@@ -241,6 +239,9 @@ func trainerSteps(known *catalog.Catalog, steps []*loadStep) (all []ledger.Train
 			}
 			given := step.details[name]
 			next := ledger.TrainerStep{Table: table, Part: int(given.GetPart()), Parts: int(given.GetParts()), Finished: step.finished, FirstWeights: given.GetFirstWeights()}
+			if next.FirstWeights != 0 {
+				next.At = now
+			}
 			if next.Parts == 0 {
 				next.Writer = xxh3.HashString(step.writer)
 			}
