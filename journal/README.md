@@ -42,7 +42,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An import does what its files say, or publishes nothing](importing-what-the-files-say.md)
 - [A ranker scores as its trainer does, or something raises](scoring-as-the-trainer.md)
 - [A call that reads a replaced weight raises](replaced-weights.md)
-- [A call is traced from where it takes a weight](tracing-from-a-taking.md)
+- [A call is traced from where it takes a weight](tracing-from-a-taking.md) (replaced)
+- [A cache outside the model is judged where it is read](caches-outside-the-model.md)
 - [Tries at breaking the mirror, the import and the ranker](tries-against-the-adapters.md)
 - [Relays and hosts keep checkpoints, and no log](relay-and-host-disks.md)
 - [Relays log coded blocks, and plain hosts write nothing](a-tenth-of-the-disk-writes.md)
@@ -217,6 +218,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against receipts, and a record of the whole](tries-against-receipts.md)
 - [Tries against salvages and resumes](tries-against-salvages-and-resumes.md)
 - [Tries against mirrors, rankers and settings](tries-against-mirrors-and-rankers.md)
+- [Tries against the last fixes](tries-against-the-last-fixes.md)
 - [Second tries against rankers and releases](second-tries-against-rankers-and-releases.md)
 - [A new user's first hour with rollbacks, models, checkpoints and the chart](a-new-users-first-hour.md)
 - [Features meet in the audit, one step at a time](features-meet-in-the-audit.md)

@@ -34,11 +34,11 @@ from freshet.torch.model_copies import ModelCopy, Retired, copy_model, take_sett
 from freshet.torch.modes import redo_eval, tensors_that_modes_may_change, undo_eval
 from freshet.torch.moments import untraced
 from freshet.torch.old_weights import OldWeights, layers_with
+from freshet.torch.outside import Check, Outside, floats_in, storage_of, tensors_of
 from freshet.torch.record import Record
 from freshet.torch.serving import LoadedTower, announce_load, listens_for_loads, load_tower
 from freshet.torch.stand_ins import ConnectedModule
-from freshet.torch.takings import Takings, watch
-from freshet.torch.tracing import Trace, uncompiled
+from freshet.torch.tracing import Trace, has_memory, stale_read, uncompiled
 from freshet.torch.unsaved import check_unsaved, sketches_in
 
 #: For how long after a refresh was due requests go on with the layers that they have, if refreshes fail.
@@ -46,6 +46,9 @@ from freshet.torch.unsaved import check_unsaved, sketches_in
 _GRACE = 10.0
 #: The least pause between two refreshes that come early, because the layers are near the bound.
 _LEAST_PAUSE = 0.1
+#: For how long a refresh waits for the calls of the copy that it has replaced. Later, a call makes the search.
+_SEARCH_WAIT = 0.1
+_TENSOR = {torch.Tensor}
 _THREAD_NAME = "freshet-ranker"
 
 _log = logging.getLogger("freshet")
@@ -61,6 +64,8 @@ class Ranker(ConnectedModule):
 
     A parameter, buffer or plain tensor that no tower carries is refused, since it would be served untrained. fixed
     lists the modules and tensors that have their final values already. A call that reads a replaced weight raises.
+    So does one that reads a tensor outside the model which was made or written between its first call and the last
+    refresh, unless that is an argument or is in fixed.
 
     When another release becomes live, a refresh moves the towers and all stand-ins to it together, if the model fits
     it. With a reader from in_release, it stays with that release.
@@ -102,6 +107,7 @@ class Ranker(ConnectedModule):
         #: The last release that the model has served. A copy of the Ranker falls back on it.
         self._fitting_release: str | None = None
         self._refresher = _Refresher()
+        self._refresher.outside.fixed = set(map(storage_of, filter(has_memory, final)))
         self.refresh()
         weights = tower_tensors(model, self._paths.values())
         self._refresher.old_weights.replace(weights)
@@ -147,30 +153,58 @@ class Ranker(ConnectedModule):
         self, serving: ModelCopy, scope: calls.Scope, trace: Trace | None, args: Any, kwargs: Any
     ) -> Any:
         thread = calls.this_thread
-        outer = thread.scope, thread.takings
+        outer, given = thread.scope, None
+        if kwargs or not _TENSOR.issuperset(map(type, args)):
+            given = self._note_given(args, kwargs)
         try:
-            thread.scope, thread.takings = scope, None
+            thread.scope = scope
             if trace:
-                return self._call_traced(trace, serving.model, args, kwargs)
+                return self._call_traced(trace, serving, scope, args, kwargs)
             return self._refresher.call(serving.model, *args, **kwargs)
         finally:
-            takings = thread.takings
-            thread.scope, thread.takings = outer
-            if takings:
-                self._end_trace(takings)
+            thread.scope = outer
+            if given is not None:
+                self._note_left(serving, given, args, kwargs)
 
     @untraced
-    def _end_trace(self, takings: Takings) -> None:
-        self._refresher.old_weights.end_trace(takings)
+    def _note_given(self, args: Any, kwargs: Any) -> dict[int, torch.Tensor]:
+        self._refresher.outside.note_arguments((*args, *kwargs.values()))
+        return floats_in((*args, *kwargs.values()))
 
     @untraced
-    def _call_traced(self, trace: Trace, model: nn.Module, args: Any, kwargs: Any) -> Any:
+    def _note_left(self, serving: ModelCopy, given: dict[int, torch.Tensor], args: Any, kwargs: Any) -> None:
+        """What a call has put in a list or a dict of its caller's is no input of the next, but may be a cache."""
+        after = floats_in((*args, *kwargs.values()))
+        if left := [tensor for key, tensor in after.items() if key not in given]:
+            inputs = set(map(storage_of, tensors_of([given, *filter(has_memory, (*args, *kwargs.values()))])))
+            left = [tensor for tensor in left if storage_of(tensor) not in inputs]
+            self._refresher.old_weights.note_left(left, tower_tensors(serving.model, self._paths.values()))
+
+    @untraced
+    def _call_traced(self, trace: Trace, serving: ModelCopy, scope: calls.Scope, args: Any, kwargs: Any) -> Any:
         """It is not compiled, since a compiled kernel does not show what it reads."""
-        calls.this_thread.takings = Takings(trace)
+        refresher = self._refresher
+        is_first, check = not refresher.has_answered, scope.check
+        is_judged = not is_first and not check.is_done()
+        refresher.search_outside(serving, scope)
+        with refresher.old_weights.lock:
+            refresher.outside.note_constants(serving.model)
+        inputs = list(tensors_of([args, kwargs])) if is_judged else []
         trace.start()
-        with uncompiled():
-            answer = model(*args, **kwargs)
-        self._refresher.has_answered = True
+        try:
+            with uncompiled():
+                answer = serving.model(*args, **kwargs)
+            if isinstance(answer, torch.Tensor):
+                trace.note_read(answer)
+        finally:
+            refresher.old_weights.end_trace(trace)
+        with refresher.old_weights.lock:
+            if is_judged and (doubtful := refresher.outside.doubtful(trace, check, [inputs, serving.model])):
+                refresher.old_weights.condemn(doubtful)
+                raise stale_read()
+            refresher.outside.learn(trace, is_first=is_first)
+            check.own = {storage for storage in check.own | trace.made if storage() is not None}
+        refresher.has_answered = check.has_passed_a_call = True
         return answer
 
     def compile(self, *args: Any, **kwargs: Any) -> None:
@@ -201,6 +235,7 @@ class Ranker(ConnectedModule):
                     self._refresher.warned_of = reader.release
                 self._load(reader.in_release(serving))
             self._refresher.refreshed_at = start
+            self._refresher.search_after_older_calls()
 
     def _wanted_reader(self) -> Reader:
         if self._exported_release:
@@ -227,7 +262,8 @@ class Ranker(ConnectedModule):
             self._refresher.call = self._refresher.make_call()
         # A host that is a little behind may have answered the second time.
         if moves or all(version >= self.versions[table] for table, version in loaded.items()):
-            self._serve(template, calls.Scope(reader, self._refresher.old_weights, stand_ins), self.versions | loaded)
+            scope = calls.Scope(reader, self._refresher.old_weights, stand_ins, Check())
+            self._serve(template, scope, self.versions | loaded)
             self._refresher.records = records
             self._refresher.lifetimes |= {name: tower.lifetime for name, tower in towers.items()}
 
@@ -263,13 +299,13 @@ class Ranker(ConnectedModule):
         wait_for_gpus(fresh.on_gpus())  # Calls may come on other streams than the one that has loaded it.
         weights = tower_tensors(fresh.model, self._paths.values())
         layers = layers_with(weights, fresh.modules)
-        watch(layers)
         # Once this copy has been replaced, and its last call has ended, no call has a right to its layers.
         weakref.finalize(scope, refresher.old_weights.guard, layers).atexit = False
         if refresher.serving:
             refresher.retired.add(refresher.serving[0])
         with refresher.old_weights.lock:
             refresher.old_weights.serve(weights, [*fresh.state(), *template.state()])
+            refresher.scopes = [*(each for each in refresher.scopes if each()), weakref.ref(scope)]
             refresher.serving = fresh, scope
         self._guard(self._template)
         self._template, self.model, refresher.versions = template, fresh.model, versions
@@ -305,16 +341,15 @@ class Ranker(ConnectedModule):
                     "the dense layers may have passed the staleness bound: try again, or in another region"
                 )
         refresher.start(self)
-        is_first = not refresher.has_answered  # That is where a model fills its caches.
         # A refresh tells old_weights before it serves. So whoever sees the new copy sees that weights were replaced.
         serving = refresher.serving
         assert serving
-        if not is_first and not refresher.old_weights.may_be_held():
+        if serving[1].check.is_done() and not refresher.old_weights.may_be_held():
             return *serving, None
         with refresher.old_weights.lock:
             serving = refresher.serving
             assert serving
-            return *serving, refresher.old_weights.trace(anyway=is_first)
+            return *serving, refresher.old_weights.trace(anyway=not serving[1].check.is_done())
 
     def _refresh_if_overdue(self) -> None:
         with self._refresher.lock:
@@ -342,6 +377,9 @@ class _Refresher:
         self.lock = threading.RLock()
         self.serving: tuple[ModelCopy, calls.Scope] | None = None
         self.old_weights = OldWeights()
+        self.outside = Outside()
+        #: Those that may still have calls.
+        self.scopes: list[weakref.ref[calls.Scope]] = []
         self.has_answered = False  # whether a traced call has
         self.retired = Retired()
         self.versions: dict[str, int] = {}
@@ -359,6 +397,22 @@ class _Refresher:
 
     def __reduce__(self) -> tuple[type, tuple[()]]:
         return _Refresher, ()
+
+    def search_outside(self, serving: ModelCopy, scope: calls.Scope) -> None:
+        """Searches once for each copy, when no call of an older one can leave anything more."""
+        if not self._has_other_calls(scope) and scope.check.searched.acquire(blocking=False):
+            scope.check.suspects = self.outside.search(serving.model)
+
+    def search_after_older_calls(self) -> None:
+        """This spares a request the search."""
+        if self.serving:
+            deadline = time.monotonic() + _SEARCH_WAIT
+            while self._has_other_calls(self.serving[1]) and time.monotonic() < deadline:
+                time.sleep(0.001)
+            self.search_outside(*self.serving)
+
+    def _has_other_calls(self, scope: calls.Scope) -> bool:
+        return any((other := each()) is not None and other is not scope for each in self.scopes)
 
     def time_to_the_bound(self) -> float:
         return min(map(Lifetime.left, list(self.lifetimes.values())), default=math.inf)
