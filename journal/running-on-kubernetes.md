@@ -32,5 +32,7 @@ Rendering could not show what Kubernetes does with the objects. The tests now st
 
 ## Versions
 
-Go stamps no version in a linked work tree or an unpacked archive, and the wheel had a number of its own. `tools/version` now gives both one string: the wheel's number and the commit.
+Go stamps no version in a linked work tree or an unpacked archive, and the wheel had a number of its own. `tools/version` gives both one string.
+It was first a fixed number and the commit, which only `make dist` put into the wheel. So `pip install --upgrade` from git found 0.1.0 twice, and kept the old client.
+The third number now counts commits, which Python and Helm both accept and order. `hatch-vcs` would have given `0.1.devN`, which Helm refuses, and which sorts below the 0.1.0 that users have.
 GoReleaser was not tried: it would build the archives, but not the wheel, and needs a container engine or a registry for the image.

@@ -20,3 +20,5 @@ A forward hook came first: it missed plain reads, and broke `torch.jit.script`. 
 **Compiled calls, and results mixed with other tensors.** [A cache is now judged where it is read](../caches-outside-the-model.md), however it was made. `test_a_result_that_a_later_compiled_call_caches_outside_the_model_raises` passes.
 
 **What remains.** A cache that is no tensor: `test_a_cache_outside_the_model_that_is_no_tensor_raises` is expected to fail. That entry names the search's other limits.
+Such a cache cannot be told from a log beside some constants, since PyTorch runs the same operations on the same bytes in both. Refusing both works only if every call is traced, and none is compiled.
+It would also refuse each model that branches on `gate.item()`, or logs a norm.
