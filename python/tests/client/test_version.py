@@ -6,7 +6,7 @@ import subprocess
 import tomllib
 from pathlib import Path
 
-CHECKOUT = Path(__file__).parents[2]
+CHECKOUT = Path(__file__).parents[3]
 
 
 def test_the_version_rises_with_each_commit_and_tag(tmp_path):
