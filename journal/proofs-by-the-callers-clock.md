@@ -31,7 +31,7 @@ The short suspicion of `freeze.Clock` stays. It follows a clock back at once and
 
 At first a caller that sent no clock was judged by the gain of the cluster's clocks (7e97faa2). The audit's `clocks`, whose sweeps send none, then found `/readyz` passing between two refusals, 9 times with seed 96333.
 To fail readiness too would have let a step of the origin's clocks take every host out of service for a backlog. So such a caller now has only the short suspicion.
-[A few breaches stayed](bugs/750-ready-while-a-jump-refuses.md), and the code before this change has some too, so we do not know how many of the 9 that rule caused.
+A few breaches stayed, which had [an older cause](bugs/750-ready-while-a-jump-refuses.md), so we do not know how many of the 9 that rule caused.
 
 ## Cost
 

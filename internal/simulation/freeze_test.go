@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/freeze"
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 )
 
@@ -15,12 +16,29 @@ func (w *world) wall() time.Duration { return 57*365*24*time.Hour + w.now }
 // lookupClock is a node's clock as a lookup reads it. A thawed node has two callers whose clocks are right: one that is new, and
 // one that connected at the thaw, whose jump a mark can settle. Neither may be served stale rows. Other nodes must do without their callers' clocks.
 func (w *world) lookupClock(n *node) time.Duration {
+	return w.clockForProof(n, frontier.Never)
+}
+
+// clockForRow is lookupClock for a lookup of one row. As in package lookup, no doubt touches a proof that is newer.
+func (w *world) clockForRow(n *node, h *history) time.Duration {
+	held := n.serving.Copy(n.copyID(h.partition))
+	if held == nil {
+		return w.lookupClock(n)
+	}
+	return w.clockForProof(n, held.AsOf())
+}
+
+func (w *world) clockForProof(n *node, asOf time.Duration) time.Duration {
 	if !n.thawed {
 		return w.clock(n)
 	}
 	jumpOf := func(caller *freeze.Clock) time.Duration {
 		freezes, reading := n.replica.Freezes(), w.wall()+n.callersError
-		return max(freezes.ForCaller(caller, w.clock(n), reading).By, freezes.Doubt(caller, w.clock(n), reading).By)
+		jump, doubt := freezes.ForCaller(caller, w.clock(n), reading), freezes.Doubt(caller, w.clock(n), reading)
+		if asOf > doubt.SeenAt {
+			return jump.By
+		}
+		return max(jump.By, doubt.By)
 	}
 	return w.clock(n) + min(jumpOf(new(freeze.Clock)), jumpOf(n.caller))
 }

@@ -65,14 +65,14 @@ func (f wholeFreeze) play(w *world) {
 	w.publish(w.rows)
 	w.run(bound / 20)
 	w.freezeDuring(frozen, func() { w.run(2 * bound) })
-	if f.setRight {
-		for _, n := range frozen {
-			n.wallError = 0
-		}
-	}
 	if f.callersFrozen {
 		for _, n := range frozen {
 			n.callersError = n.wallError
+		}
+	}
+	if f.setRight {
+		for _, n := range frozen {
+			n.wallError = 0
 		}
 	}
 	for _, name := range f.restarted {
@@ -137,6 +137,14 @@ func TestANodeThatWasFrozenWithItsCallersTooServesNoOldRows(t *testing.T) {
 		return
 	}
 	eachWithWallClocks(t, wholeFreeze{alsoFrozen: []string{"east-relay-0", "east-relay-1"}, callersFrozen: true}.play)
+}
+
+// The nodes hear just what they would if their wall clocks had been stepped wrongly, with no freeze. They serve through that by choice.
+func TestANodeWhoseClockIsSetRightAfterAFreezeServesAFrozenCallerNoOldRows(t *testing.T) {
+	if knownbug.StillFails(t, "stale") {
+		return
+	}
+	eachWithWallClocks(t, wholeFreeze{alsoFrozen: []string{"east-relay-0", "east-relay-1"}, callersFrozen: true, setRight: true}.play)
 }
 
 // The region is behind, so a doubt would last. Neither its own clocks nor the origin's can raise one alone.

@@ -166,7 +166,7 @@ func (w *world) checkHeld(n *node, h *history, frontier row.Version) {
 }
 
 func (w *world) checkServed(n *node, h *history) {
-	clock := func() time.Duration { return w.lookupClock(n) }
+	clock := func() time.Duration { return w.clockForRow(n, h) }
 	var shown row.Version
 	if n.serving.NewReader().Lookup(clock, n.copyID(h.partition).Model, h.table, []row.Key{h.key}, func(_ int, r row.Row) { shown = r.Version }) != nil {
 		return
@@ -186,7 +186,7 @@ func (w *world) checkAnswer(n *node, h *history) {
 		w.checkServed(n, h)
 	case n.onlyFeeds:
 	case w.flipped[heldRow{n, h}]: // only a lookup would notice the damage, and refuse
-	case n.Role == replica.Relay && n.serving.Copy(n.copyID(h.partition)).Ready(w.lookupClock(n)) == nil:
+	case n.Role == replica.Relay && n.serving.Copy(n.copyID(h.partition)).Ready(w.clockForRow(n, h)) == nil:
 		w.checkPromises(n, h)
 	}
 }

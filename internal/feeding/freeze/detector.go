@@ -55,12 +55,12 @@ type Options struct {
 	Target time.Duration
 	// Wall reads the node's wall clock, as the time since 1970.
 	Wall func() time.Duration
-	// AgeProofs makes all of the node's proofs older. It must not call Tick, Epoch, MetAt or ObserveSender.
+	// AgeProofs makes all of the node's proofs older. It must not call Tick, GiveUp, Epoch, MetAt or ObserveSender.
 	AgeProofs func(by time.Duration)
 }
 
 // Detector watches one node's clock. It is safe for concurrent use.
-// Tick, Epoch, MetAt and ObserveSender may wait for AgeProofs. The other methods may be called under a copy's lock.
+// Tick, GiveUp, Epoch, MetAt and ObserveSender may wait for AgeProofs. The other methods may be called under a copy's lock.
 type Detector struct {
 	options   Options
 	tolerance time.Duration
@@ -85,7 +85,7 @@ type Detector struct {
 	ownJump, senderJump duration
 	// steppedJump is the largest step that the wall clock of a running relay showed at the last tick.
 	steppedJump duration
-	// overdueJump is the larger of those that have lasted for ProofTimeout.
+	// overdueJump is the largest of those, once one has lasted for ProofTimeout or the node is cut off. A lookup may then give up on any.
 	overdueJump duration
 	// lead is nil until the node has heard the origin.
 	lead atomic.Pointer[Lead]
@@ -146,11 +146,14 @@ func (d *Detector) tick(now time.Duration) {
 	stepped := d.largestStep(now)
 	d.steppedJump.store(stepped.By)
 
-	var overdue time.Duration
+	var largest, overdue time.Duration
+	noMarkComes := d.cutOff(now)
 	for _, jump := range []Jump{jump, stepped, {By: d.senderJump.load(), SeenAt: d.senderJumpAt}} {
-		if jump.Overdue(now) {
-			overdue = max(overdue, jump.By)
-		}
+		largest = max(largest, jump.By)
+		noMarkComes = noMarkComes || jump.By > 0 && jump.Overdue(now)
+	}
+	if noMarkComes {
+		overdue = largest
 	}
 	d.overdueJump.store(overdue)
 }
@@ -224,6 +227,21 @@ func (d *Detector) CheckedAt() time.Duration { return d.markedAt.load() }
 
 // Settled reports whether the node has a mark from after it saw a jump. Any lost time has been counted by then.
 func (d *Detector) Settled(jump Jump) bool { return d.markedAt.load() > jump.SeenAt }
+
+// GiveUp reports whether a lookup must stop waiting for the mark that would settle a jump. If so, readiness
+// counts the node's own jumps from now on, and not only from the next tick. A caller's never count there.
+//
+// A node that is cut off expects no mark. If some of the lookup's partitions are fresh, waiting would
+// use up the time in which the caller can ask again for those.
+func (d *Detector) GiveUp(jump Jump, now time.Duration, someAreFresh bool) bool {
+	givesUp := jump.Overdue(now) || someAreFresh && d.cutOff(now)
+	if givesUp {
+		d.Tick(now)
+	}
+	return givesUp
+}
+
+func (d *Detector) cutOff(now time.Duration) bool { return d.CheckedAt() < now-ProofTimeout }
 
 // ForReadiness returns what to add to the age of the node's proofs when it says whether it is ready.
 // A step of a wall clock does not show here, unless the origin is out of reach.

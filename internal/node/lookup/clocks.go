@@ -54,10 +54,7 @@ func (s *Service) clockFor(ctx context.Context, arrived time.Duration, callerMic
 			jump = freeze.Jump{}
 			continue
 		}
-		// A node that is cut off expects no mark. Waiting would use up the time in which the caller can ask again for the fresh partitions.
-		cutOff := freezes.CheckedAt() < now-freeze.ProofTimeout
-		givesUp := counted.Overdue(now) || cutOff && len(fresh) > 0
-		if givesUp || !clock.Sleep(ctx, pollForMarkEvery) {
+		if freezes.GiveUp(counted, now, len(fresh) > 0) || !clock.Sleep(ctx, pollForMarkEvery) {
 			return callClock{}, s.refuseForJump(held, model.Copy(doubtful[0]), counted.By)
 		}
 	}

@@ -9,6 +9,7 @@ from fbgemm_gpu.split_table_batched_embeddings_ops_training import GlobalWeightD
 from torchrec_accepted import BY_ROW, NAMES, Case, output_of, shard
 
 import freshet.torchrec
+from freshet.torch.record import check_unchanged
 from freshet.torchrec.tables import ShardedTable
 
 TABLES = {name: name for name in NAMES}
@@ -38,9 +39,11 @@ def local_tensors(model):
     ]
 
 
-def restart(publisher, case):
+def restart(publisher, case, patches):
     trained = new_model(case, 1)
     train(publisher, trained, case, range(6), other_run="replace")
+    # run_rank.py has let this case replace the last one's options. Its restarts must pass the real check.
+    patches.setattr("freshet.torch.earlier_options.check_unchanged", check_unchanged)
     saved = new_model(case, 2)
     saved.load_state_dict(trained.state_dict())
     assert all(ShardedTable(saved, name).is_loaded for name in NAMES)
@@ -75,7 +78,8 @@ def main(rank, folder, *origins):
     dist.init_process_group("gloo", init_method=f"file://{folder}/store", rank=int(rank), world_size=2)
     with freshet.Publisher(origins, f"rank-{rank}") as publisher:
         for case in CASES:
-            restart(publisher, case)
+            with pytest.MonkeyPatch.context() as patches:
+                restart(publisher, case, patches)
         refuse_pending_decay(publisher)
     dist.destroy_process_group()
 
