@@ -7,7 +7,7 @@
 | ef9f990e, before [the lasting doubt](../proofs-by-the-callers-clock.md) | 2 of 3. The two that broke it shared two cores | 4, 2 |
 | 7e97faa2, which doubted callers that send no clock | 1 of 1 | 9 |
 | after that was removed | 3 of 3 | 4, 2, 2 |
-| with the fix | 0 of 2 | |
+| with the fix | 0 of 3 | |
 
 **Cause.** A lookup gives up on a jump once that is 3 s old, and readiness counted it only at the next tick, up to 20 ms later. A waiting lookup ends at just that moment, so the audit's probe often fell into the gap.
 In the run that was examined, the host's clock was stepped at 44.30 s, and both breaches were at 47.30 s.
