@@ -32,7 +32,7 @@ help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "  %-16s %s\n", $$1, $$2}' Makefile
 
 build: ## Build the commands into bin/
-	CGO_ENABLED=0 go build -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
+	CGO_ENABLED=0 go build -ldflags '-X github.com/larkfeed/freshet/internal/machine/software.version=$(VERSION)' -o bin/ ./cmd/...
 
 dist: .venv/bin/uv bin/helm ## Build the archives, container images, chart and wheel into out/dist, with checksums
 	tools/dist $(PLATFORMS)

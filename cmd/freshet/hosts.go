@@ -20,13 +20,13 @@ func (c *hostsCommand) Run(ctx context.Context) error {
 		return err
 	}
 	columns := newColumns()
-	fmt.Fprintln(columns, "HOST\tADDRESS\tSHARD\tSTATE")
+	fmt.Fprintln(columns, "HOST\tADDRESS\tSHARD\tSTATE\tVERSION")
 	for _, host := range hosts {
 		state := "ready"
 		if !host.Ready {
 			state = "refusing: " + host.Reason
 		}
-		fmt.Fprintf(columns, "%s\t%s\t%d/%d\t%s\n", host.Name, host.Address, host.ShardIndex, host.ShardCount, state)
+		fmt.Fprintf(columns, "%s\t%s\t%d/%d\t%s\t%s\n", host.Name, host.Address, host.ShardIndex, host.ShardCount, state, host.Software)
 	}
 	return columns.Flush()
 }

@@ -8,13 +8,13 @@ import (
 	"os"
 	"os/signal"
 	"reflect"
-	"runtime/debug"
 	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
 	_ "golang.org/x/crypto/x509roots/fallback" // the container image has no authorities of its own, and S3 needs them
 
+	"github.com/larkfeed/freshet/internal/machine/software"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/tool/paths"
 )
@@ -80,18 +80,7 @@ func parserOptions(ctx context.Context) []kong.Option {
 		kong.Name("freshet"),
 		kong.Description("Freshet keeps serving hosts in distant regions close to a model in training, within a fixed budget of bandwidth."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
-		kong.Vars{"version": softwareVersion()},
+		kong.Vars{"version": "freshet " + software.Version()},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	}
-}
-
-// version is set by the linker, to what tools/version prints.
-var version string
-
-// softwareVersion falls back on the tag or the commit that Go stamped, as `go install` does.
-func softwareVersion() string {
-	if build, ok := debug.ReadBuildInfo(); ok && version == "" {
-		return "freshet " + build.Main.Version
-	}
-	return "freshet " + version
 }

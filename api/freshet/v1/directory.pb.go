@@ -1004,6 +1004,8 @@ type Host struct {
 	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
 	// In a cluster with several models, those that it refuses even if it is ready, such as "base". Only relays say.
 	UnreadyModels []string `protobuf:"bytes,120,rep,name=unready_models,json=unreadyModels,proto3" json:"unready_models,omitempty"`
+	// Its version of Freshet.
+	Software      string `protobuf:"bytes,130,opt,name=software,proto3" json:"software,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1087,6 +1089,13 @@ func (x *Host) GetUnreadyModels() []string {
 	return nil
 }
 
+func (x *Host) GetSoftware() string {
+	if x != nil {
+		return x.Software
+	}
+	return ""
+}
+
 var File_freshet_v1_directory_proto protoreflect.FileDescriptor
 
 const file_freshet_v1_directory_proto_rawDesc = "" +
@@ -1158,7 +1167,7 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	"\x06serves\x18M \x01(\bR\x06serves\x126\n" +
 	"\n" +
 	"transition\x18N \x01(\x0e2\x16.freshet.v1.TransitionR\n" +
-	"transition\"\xcb\x01\n" +
+	"transition\"\xe8\x01\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
@@ -1168,7 +1177,8 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	"shardCount\x12\x14\n" +
 	"\x05ready\x18\x05 \x01(\bR\x05ready\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12%\n" +
-	"\x0eunready_models\x18x \x03(\tR\runreadyModels*\x9b\x01\n" +
+	"\x0eunready_models\x18x \x03(\tR\runreadyModels\x12\x1b\n" +
+	"\bsoftware\x18\x82\x01 \x01(\tR\bsoftware*\x9b\x01\n" +
 	"\fReleaseState\x12\x1d\n" +
 	"\x19RELEASE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15RELEASE_STATE_LOADING\x10\x01\x12\x1a\n" +

@@ -198,7 +198,9 @@ type StatusResponse struct {
 	// For each table, by name. Those of releases are named like items@v2.
 	Activity []*TableActivity `protobuf:"bytes,96,rep,name=activity,proto3" json:"activity,omitempty"`
 	// Empty in a cluster with one model. The target, the bound and the regions' rows and ages above are the base model's.
-	Models        []*ModelStatus `protobuf:"bytes,120,rep,name=models,proto3" json:"models,omitempty"`
+	Models []*ModelStatus `protobuf:"bytes,120,rep,name=models,proto3" json:"models,omitempty"`
+	// The versions of Freshet that origin nodes and relays report. DirectoryService has those of hosts.
+	Software      []*Software `protobuf:"bytes,130,rep,name=software,proto3" json:"software,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +354,67 @@ func (x *StatusResponse) GetModels() []*ModelStatus {
 	return nil
 }
 
+func (x *StatusResponse) GetSoftware() []*Software {
+	if x != nil {
+		return x.Software
+	}
+	return nil
+}
+
+// Software is one version of Freshet, and the nodes that run it.
+type Software struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As `freshet --version` prints it. Empty if the nodes are too old to say.
+	Version       string   `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Nodes         []string `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Software) Reset() {
+	*x = Software{}
+	mi := &file_freshet_v1_operator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Software) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Software) ProtoMessage() {}
+
+func (x *Software) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_operator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Software.ProtoReflect.Descriptor instead.
+func (*Software) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Software) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *Software) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 // ModelStatus says how fresh one model is in each region.
 type ModelStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -369,7 +432,7 @@ type ModelStatus struct {
 
 func (x *ModelStatus) Reset() {
 	*x = ModelStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[2]
+	mi := &file_freshet_v1_operator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +444,7 @@ func (x *ModelStatus) String() string {
 func (*ModelStatus) ProtoMessage() {}
 
 func (x *ModelStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[2]
+	mi := &file_freshet_v1_operator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +457,7 @@ func (x *ModelStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelStatus.ProtoReflect.Descriptor instead.
 func (*ModelStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{2}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ModelStatus) GetName() string {
@@ -460,7 +523,7 @@ type TableStatus struct {
 
 func (x *TableStatus) Reset() {
 	*x = TableStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[3]
+	mi := &file_freshet_v1_operator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +535,7 @@ func (x *TableStatus) String() string {
 func (*TableStatus) ProtoMessage() {}
 
 func (x *TableStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[3]
+	mi := &file_freshet_v1_operator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +548,7 @@ func (x *TableStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStatus.ProtoReflect.Descriptor instead.
 func (*TableStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{3}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TableStatus) GetName() string {
@@ -558,7 +621,7 @@ type ExpiryStatus struct {
 
 func (x *ExpiryStatus) Reset() {
 	*x = ExpiryStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[4]
+	mi := &file_freshet_v1_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +633,7 @@ func (x *ExpiryStatus) String() string {
 func (*ExpiryStatus) ProtoMessage() {}
 
 func (x *ExpiryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[4]
+	mi := &file_freshet_v1_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +646,7 @@ func (x *ExpiryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryStatus.ProtoReflect.Descriptor instead.
 func (*ExpiryStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{4}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ExpiryStatus) GetTtl() *durationpb.Duration {
@@ -627,7 +690,7 @@ type OriginStatus struct {
 
 func (x *OriginStatus) Reset() {
 	*x = OriginStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[5]
+	mi := &file_freshet_v1_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +702,7 @@ func (x *OriginStatus) String() string {
 func (*OriginStatus) ProtoMessage() {}
 
 func (x *OriginStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[5]
+	mi := &file_freshet_v1_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +715,7 @@ func (x *OriginStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginStatus.ProtoReflect.Descriptor instead.
 func (*OriginStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{5}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OriginStatus) GetName() string {
@@ -699,7 +762,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[6]
+	mi := &file_freshet_v1_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +774,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[6]
+	mi := &file_freshet_v1_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +787,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{6}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -782,7 +845,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[7]
+	mi := &file_freshet_v1_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +857,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[7]
+	mi := &file_freshet_v1_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +870,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{7}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegionStatus) GetName() string {
@@ -899,7 +962,7 @@ type UnreadyHosts struct {
 
 func (x *UnreadyHosts) Reset() {
 	*x = UnreadyHosts{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[8]
+	mi := &file_freshet_v1_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +974,7 @@ func (x *UnreadyHosts) String() string {
 func (*UnreadyHosts) ProtoMessage() {}
 
 func (x *UnreadyHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[8]
+	mi := &file_freshet_v1_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +987,7 @@ func (x *UnreadyHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreadyHosts.ProtoReflect.Descriptor instead.
 func (*UnreadyHosts) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UnreadyHosts) GetCause() UnreadyCause {
@@ -960,7 +1023,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[9]
+	mi := &file_freshet_v1_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1035,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[9]
+	mi := &file_freshet_v1_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1048,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Silence) GetDuration() *durationpb.Duration {
@@ -1014,7 +1077,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[10]
+	mi := &file_freshet_v1_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1089,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[10]
+	mi := &file_freshet_v1_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1102,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CatchUp) GetProgress() float64 {
@@ -1074,7 +1137,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[11]
+	mi := &file_freshet_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1149,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[11]
+	mi := &file_freshet_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1162,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LinkStatus) GetFrom() string {
@@ -1154,7 +1217,7 @@ type Warning struct {
 
 func (x *Warning) Reset() {
 	*x = Warning{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[12]
+	mi := &file_freshet_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1229,7 @@ func (x *Warning) String() string {
 func (*Warning) ProtoMessage() {}
 
 func (x *Warning) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[12]
+	mi := &file_freshet_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1242,7 @@ func (x *Warning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warning.ProtoReflect.Descriptor instead.
 func (*Warning) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Warning) GetModel() string {
@@ -1225,7 +1288,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[13]
+	mi := &file_freshet_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1300,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[13]
+	mi := &file_freshet_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1313,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 type VerifyResponse struct {
@@ -1265,7 +1328,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[14]
+	mi := &file_freshet_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1340,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[14]
+	mi := &file_freshet_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1353,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VerifyResponse) GetAudits() []*Audit {
@@ -1321,7 +1384,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[15]
+	mi := &file_freshet_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1396,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[15]
+	mi := &file_freshet_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1409,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Divergence) GetNode() string {
@@ -1388,7 +1451,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[16]
+	mi := &file_freshet_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1463,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[16]
+	mi := &file_freshet_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1476,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Audit) GetRelay() string {
@@ -1464,7 +1527,7 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x19freshet/v1/operator.proto\x12\n" +
 	"freshet.v1\x1a\x19freshet/v1/activity.proto\x1a\x15freshet/v1/bulk.proto\x1a\x18freshet/v1/release.proto\x1a\x18freshet/v1/writers.proto\x1a\x1egoogle/protobuf/duration.proto\"\x0f\n" +
-	"\rStatusRequest\"\xdb\x06\n" +
+	"\rStatusRequest\"\x8e\a\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1d\n" +
 	"\n" +
@@ -1483,7 +1546,11 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\breleases\x18R \x03(\v2\x19.freshet.v1.ReleaseStatusR\breleases\x122\n" +
 	"\awriters\x18_ \x03(\v2\x18.freshet.v1.WriterStatusR\awriters\x125\n" +
 	"\bactivity\x18` \x03(\v2\x19.freshet.v1.TableActivityR\bactivity\x12/\n" +
-	"\x06models\x18x \x03(\v2\x17.freshet.v1.ModelStatusR\x06models\"\xcf\x01\n" +
+	"\x06models\x18x \x03(\v2\x17.freshet.v1.ModelStatusR\x06models\x121\n" +
+	"\bsoftware\x18\x82\x01 \x03(\v2\x14.freshet.v1.SoftwareR\bsoftware\":\n" +
+	"\bSoftware\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xcf\x01\n" +
 	"\vModelStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x121\n" +
@@ -1599,75 +1666,77 @@ func file_freshet_v1_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_freshet_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_freshet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_freshet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_freshet_v1_operator_proto_goTypes = []any{
 	(UnreadyCause)(0),           // 0: freshet.v1.UnreadyCause
 	(Severity)(0),               // 1: freshet.v1.Severity
 	(*StatusRequest)(nil),       // 2: freshet.v1.StatusRequest
 	(*StatusResponse)(nil),      // 3: freshet.v1.StatusResponse
-	(*ModelStatus)(nil),         // 4: freshet.v1.ModelStatus
-	(*TableStatus)(nil),         // 5: freshet.v1.TableStatus
-	(*ExpiryStatus)(nil),        // 6: freshet.v1.ExpiryStatus
-	(*OriginStatus)(nil),        // 7: freshet.v1.OriginStatus
-	(*GroupStatus)(nil),         // 8: freshet.v1.GroupStatus
-	(*RegionStatus)(nil),        // 9: freshet.v1.RegionStatus
-	(*UnreadyHosts)(nil),        // 10: freshet.v1.UnreadyHosts
-	(*Silence)(nil),             // 11: freshet.v1.Silence
-	(*CatchUp)(nil),             // 12: freshet.v1.CatchUp
-	(*LinkStatus)(nil),          // 13: freshet.v1.LinkStatus
-	(*Warning)(nil),             // 14: freshet.v1.Warning
-	(*VerifyRequest)(nil),       // 15: freshet.v1.VerifyRequest
-	(*VerifyResponse)(nil),      // 16: freshet.v1.VerifyResponse
-	(*Divergence)(nil),          // 17: freshet.v1.Divergence
-	(*Audit)(nil),               // 18: freshet.v1.Audit
-	(*durationpb.Duration)(nil), // 19: google.protobuf.Duration
-	(*LoadStatus)(nil),          // 20: freshet.v1.LoadStatus
-	(*ReleaseStatus)(nil),       // 21: freshet.v1.ReleaseStatus
-	(*WriterStatus)(nil),        // 22: freshet.v1.WriterStatus
-	(*TableActivity)(nil),       // 23: freshet.v1.TableActivity
+	(*Software)(nil),            // 4: freshet.v1.Software
+	(*ModelStatus)(nil),         // 5: freshet.v1.ModelStatus
+	(*TableStatus)(nil),         // 6: freshet.v1.TableStatus
+	(*ExpiryStatus)(nil),        // 7: freshet.v1.ExpiryStatus
+	(*OriginStatus)(nil),        // 8: freshet.v1.OriginStatus
+	(*GroupStatus)(nil),         // 9: freshet.v1.GroupStatus
+	(*RegionStatus)(nil),        // 10: freshet.v1.RegionStatus
+	(*UnreadyHosts)(nil),        // 11: freshet.v1.UnreadyHosts
+	(*Silence)(nil),             // 12: freshet.v1.Silence
+	(*CatchUp)(nil),             // 13: freshet.v1.CatchUp
+	(*LinkStatus)(nil),          // 14: freshet.v1.LinkStatus
+	(*Warning)(nil),             // 15: freshet.v1.Warning
+	(*VerifyRequest)(nil),       // 16: freshet.v1.VerifyRequest
+	(*VerifyResponse)(nil),      // 17: freshet.v1.VerifyResponse
+	(*Divergence)(nil),          // 18: freshet.v1.Divergence
+	(*Audit)(nil),               // 19: freshet.v1.Audit
+	(*durationpb.Duration)(nil), // 20: google.protobuf.Duration
+	(*LoadStatus)(nil),          // 21: freshet.v1.LoadStatus
+	(*ReleaseStatus)(nil),       // 22: freshet.v1.ReleaseStatus
+	(*WriterStatus)(nil),        // 23: freshet.v1.WriterStatus
+	(*TableActivity)(nil),       // 24: freshet.v1.TableActivity
 }
 var file_freshet_v1_operator_proto_depIdxs = []int32{
-	19, // 0: freshet.v1.StatusResponse.target:type_name -> google.protobuf.Duration
-	19, // 1: freshet.v1.StatusResponse.bound:type_name -> google.protobuf.Duration
-	7,  // 2: freshet.v1.StatusResponse.origins:type_name -> freshet.v1.OriginStatus
-	8,  // 3: freshet.v1.StatusResponse.groups:type_name -> freshet.v1.GroupStatus
-	9,  // 4: freshet.v1.StatusResponse.regions:type_name -> freshet.v1.RegionStatus
-	13, // 5: freshet.v1.StatusResponse.links:type_name -> freshet.v1.LinkStatus
-	13, // 6: freshet.v1.StatusResponse.egress:type_name -> freshet.v1.LinkStatus
-	14, // 7: freshet.v1.StatusResponse.warnings:type_name -> freshet.v1.Warning
-	5,  // 8: freshet.v1.StatusResponse.tables:type_name -> freshet.v1.TableStatus
-	20, // 9: freshet.v1.StatusResponse.loads:type_name -> freshet.v1.LoadStatus
-	19, // 10: freshet.v1.StatusResponse.cut_margin_while_loading:type_name -> google.protobuf.Duration
-	21, // 11: freshet.v1.StatusResponse.releases:type_name -> freshet.v1.ReleaseStatus
-	22, // 12: freshet.v1.StatusResponse.writers:type_name -> freshet.v1.WriterStatus
-	23, // 13: freshet.v1.StatusResponse.activity:type_name -> freshet.v1.TableActivity
-	4,  // 14: freshet.v1.StatusResponse.models:type_name -> freshet.v1.ModelStatus
-	19, // 15: freshet.v1.ModelStatus.target:type_name -> google.protobuf.Duration
-	19, // 16: freshet.v1.ModelStatus.bound:type_name -> google.protobuf.Duration
-	9,  // 17: freshet.v1.ModelStatus.regions:type_name -> freshet.v1.RegionStatus
-	6,  // 18: freshet.v1.TableStatus.expiry:type_name -> freshet.v1.ExpiryStatus
-	19, // 19: freshet.v1.ExpiryStatus.ttl:type_name -> google.protobuf.Duration
-	19, // 20: freshet.v1.ExpiryStatus.trained:type_name -> google.protobuf.Duration
-	19, // 21: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
-	12, // 22: freshet.v1.RegionStatus.catch_up:type_name -> freshet.v1.CatchUp
-	10, // 23: freshet.v1.RegionStatus.unready:type_name -> freshet.v1.UnreadyHosts
-	11, // 24: freshet.v1.RegionStatus.silence:type_name -> freshet.v1.Silence
-	0,  // 25: freshet.v1.UnreadyHosts.cause:type_name -> freshet.v1.UnreadyCause
-	19, // 26: freshet.v1.Silence.duration:type_name -> google.protobuf.Duration
-	19, // 27: freshet.v1.Silence.worst_age:type_name -> google.protobuf.Duration
-	19, // 28: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
-	1,  // 29: freshet.v1.Warning.severity:type_name -> freshet.v1.Severity
-	18, // 30: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
-	17, // 31: freshet.v1.VerifyResponse.divergences:type_name -> freshet.v1.Divergence
-	2,  // 32: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
-	15, // 33: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
-	3,  // 34: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
-	16, // 35: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
-	34, // [34:36] is the sub-list for method output_type
-	32, // [32:34] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	20, // 0: freshet.v1.StatusResponse.target:type_name -> google.protobuf.Duration
+	20, // 1: freshet.v1.StatusResponse.bound:type_name -> google.protobuf.Duration
+	8,  // 2: freshet.v1.StatusResponse.origins:type_name -> freshet.v1.OriginStatus
+	9,  // 3: freshet.v1.StatusResponse.groups:type_name -> freshet.v1.GroupStatus
+	10, // 4: freshet.v1.StatusResponse.regions:type_name -> freshet.v1.RegionStatus
+	14, // 5: freshet.v1.StatusResponse.links:type_name -> freshet.v1.LinkStatus
+	14, // 6: freshet.v1.StatusResponse.egress:type_name -> freshet.v1.LinkStatus
+	15, // 7: freshet.v1.StatusResponse.warnings:type_name -> freshet.v1.Warning
+	6,  // 8: freshet.v1.StatusResponse.tables:type_name -> freshet.v1.TableStatus
+	21, // 9: freshet.v1.StatusResponse.loads:type_name -> freshet.v1.LoadStatus
+	20, // 10: freshet.v1.StatusResponse.cut_margin_while_loading:type_name -> google.protobuf.Duration
+	22, // 11: freshet.v1.StatusResponse.releases:type_name -> freshet.v1.ReleaseStatus
+	23, // 12: freshet.v1.StatusResponse.writers:type_name -> freshet.v1.WriterStatus
+	24, // 13: freshet.v1.StatusResponse.activity:type_name -> freshet.v1.TableActivity
+	5,  // 14: freshet.v1.StatusResponse.models:type_name -> freshet.v1.ModelStatus
+	4,  // 15: freshet.v1.StatusResponse.software:type_name -> freshet.v1.Software
+	20, // 16: freshet.v1.ModelStatus.target:type_name -> google.protobuf.Duration
+	20, // 17: freshet.v1.ModelStatus.bound:type_name -> google.protobuf.Duration
+	10, // 18: freshet.v1.ModelStatus.regions:type_name -> freshet.v1.RegionStatus
+	7,  // 19: freshet.v1.TableStatus.expiry:type_name -> freshet.v1.ExpiryStatus
+	20, // 20: freshet.v1.ExpiryStatus.ttl:type_name -> google.protobuf.Duration
+	20, // 21: freshet.v1.ExpiryStatus.trained:type_name -> google.protobuf.Duration
+	20, // 22: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
+	13, // 23: freshet.v1.RegionStatus.catch_up:type_name -> freshet.v1.CatchUp
+	11, // 24: freshet.v1.RegionStatus.unready:type_name -> freshet.v1.UnreadyHosts
+	12, // 25: freshet.v1.RegionStatus.silence:type_name -> freshet.v1.Silence
+	0,  // 26: freshet.v1.UnreadyHosts.cause:type_name -> freshet.v1.UnreadyCause
+	20, // 27: freshet.v1.Silence.duration:type_name -> google.protobuf.Duration
+	20, // 28: freshet.v1.Silence.worst_age:type_name -> google.protobuf.Duration
+	20, // 29: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
+	1,  // 30: freshet.v1.Warning.severity:type_name -> freshet.v1.Severity
+	19, // 31: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
+	18, // 32: freshet.v1.VerifyResponse.divergences:type_name -> freshet.v1.Divergence
+	2,  // 33: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
+	16, // 34: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
+	3,  // 35: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
+	17, // 36: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
+	35, // [35:37] is the sub-list for method output_type
+	33, // [33:35] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_operator_proto_init() }
@@ -1679,14 +1748,14 @@ func file_freshet_v1_operator_proto_init() {
 	file_freshet_v1_bulk_proto_init()
 	file_freshet_v1_release_proto_init()
 	file_freshet_v1_writers_proto_init()
-	file_freshet_v1_operator_proto_msgTypes[3].OneofWrappers = []any{}
+	file_freshet_v1_operator_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_operator_proto_rawDesc), len(file_freshet_v1_operator_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,9 +27,9 @@ func (t *Transport) guard(serve func(w http.ResponseWriter, r *http.Request, fro
 		switch impostor := t.vouch(trust.Caller(r.TLS), from); {
 		case impostor != nil:
 			problem = impostor.Error()
-		case r.Header.Get("Upgrade") != protocol:
+		case r.Header.Get("Upgrade") != Protocol:
 			problem = fmt.Sprintf("%s speaks %s and its caller %.40q: stop every origin node, and start them all on the same version of Freshet (see docs/upgrade.md)",
-				t.options.Name, protocol, r.Header.Get("Upgrade"))
+				t.options.Name, Protocol, r.Header.Get("Upgrade"))
 		case query.Get("cluster") != t.options.Cluster || query.Get("to") != t.options.Name:
 			problem = fmt.Sprintf("this is %s of %s, not %s of %s: check origin.nodes",
 				t.options.Name, t.options.Cluster, query.Get("to"), query.Get("cluster"))
@@ -74,7 +74,7 @@ func (t *Transport) upgrade(w http.ResponseWriter, timeout time.Duration) (deadl
 	}
 	connection := watch(t.ctx, above, below, timeout)
 	if _, err := fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n",
-		protocol, clusterIDHeader, t.options.ClusterID()); err != nil {
+		Protocol, clusterIDHeader, t.options.ClusterID()); err != nil {
 		return deadlineConn{}, errors.Join(err, connection.Close())
 	}
 	return connection, nil

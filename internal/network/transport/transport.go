@@ -28,8 +28,8 @@ import (
 )
 
 const (
-	// protocol rises with every change to messages or log entries that an older node would misread or skip.
-	protocol     = "freshet-raft/7"
+	// Protocol rises with every change to messages or log entries that an older node would misread or skip.
+	Protocol     = "freshet-raft/7"
 	messagesPath = "/raft/messages"
 	snapshotPath = "/raft/snapshot"
 	// clusterIDHeader is in both the request and its answer, and each end checks the other's.
@@ -189,7 +189,7 @@ func (t *Transport) dial(ctx context.Context, node, address, path string, query 
 	query.Set("to", node)
 	request := &http.Request{
 		Method: http.MethodGet, URL: &url.URL{Host: address, Path: path, RawQuery: query.Encode()},
-		Header: http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}, clusterIDHeader: {string(own)}},
+		Header: http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}, clusterIDHeader: {string(own)}},
 	}
 	reader := bufio.NewReaderSize(connection, bufferBytes)
 	err = request.Write(connection)

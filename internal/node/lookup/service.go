@@ -11,6 +11,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/machine/background"
+	"github.com/larkfeed/freshet/internal/machine/software"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/admission"
 	"github.com/larkfeed/freshet/internal/network/port"
@@ -113,7 +114,7 @@ func (s *Service) Drain(log *slog.Logger) {
 // DescribeAsHost turns a description of the cluster into a host's, which lists only itself among the hosts.
 func (s *Service) DescribeAsHost(description *freshetv1.DescribeResponse, address string) {
 	self := &freshetv1.Host{
-		Name: s.name, Address: address, Ready: true,
+		Name: s.name, Address: address, Ready: true, Software: software.Version(),
 		ShardIndex: uint32(s.shard.Index), ShardCount: uint32(s.shard.Count),
 	}
 	if err := s.Ready(); err != nil {

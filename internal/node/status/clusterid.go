@@ -36,7 +36,10 @@ func withoutForeign(reports []*report.ReportResponse) (clusterid.ID, []*report.R
 	reports = slices.Clone(reports)
 	for i, origin := range reports {
 		if !id.Matches(idOf(origin)) {
-			reports[i] = &report.ReportResponse{Sender: &report.Sender{Name: origin.Sender.GetName()}, Enrolment: origin.Enrolment}
+			reports[i] = &report.ReportResponse{
+				Sender:    &report.Sender{Name: origin.Sender.GetName(), Software: origin.Sender.GetSoftware()},
+				Enrolment: origin.Enrolment, RaftProtocol: origin.RaftProtocol,
+			}
 		}
 	}
 	return id, reports

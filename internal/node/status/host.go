@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/machine/software"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
@@ -36,7 +37,10 @@ func ReportHost(ctx context.Context, node Node, shard partition.Shard, ready fun
 }
 
 func hostReport(shard partition.Shard, refusal error) *report.Host {
-	return &report.Host{ShardIndex: uint32(shard.Index), ShardCount: uint32(shard.Count), Refusal: textOf(refusal), Cause: causeOf(refusal)}
+	return &report.Host{
+		ShardIndex: uint32(shard.Index), ShardCount: uint32(shard.Count), Software: software.Version(),
+		Refusal: textOf(refusal), Cause: causeOf(refusal),
+	}
 }
 
 func causeOf(refusal error) freshetv1.UnreadyCause {

@@ -92,6 +92,7 @@ func (r knownHosts) list(now time.Duration) (hosts []*freshetv1.Host) {
 			hosts = append(hosts, &freshetv1.Host{
 				Name: name, Address: m.address, ShardIndex: m.report.ShardIndex, ShardCount: m.report.ShardCount,
 				Ready: m.report.Refusal == "", Reason: m.report.Refusal, UnreadyModels: m.report.UnreadyModels,
+				Software: abridge(m.report.Software),
 			})
 		}
 	}

@@ -80,6 +80,8 @@ func merge(cluster *config.Config, reports []*report.ReportResponse) *freshetv1.
 		m.addGroup(uint32(group))
 	}
 	m.warnOfEmptyOrigins()
+	m.warnOfProtocols()
+	m.addVersions()
 	m.addTables()
 	m.addLoads()
 	m.addWriters()

@@ -110,6 +110,9 @@ o1           o:1      up     -
 o2           o:2      up     0
 o3           o:3      down   -
 
+VERSION       RUN BY
+an older one  every origin node and relay that reports
+
 CRITICAL eu: is 13m behind, and hosts could begin to refuse lookups in 2m. It is catching up, with about 1m15s to go
 WARNING o3: does not answer at o:3: start it or check its network, for its groups cannot lose another member. If it has been replaced, remove it from origin.nodes
 WARNING eu: 1 of 4 hosts not ready, such as h2: partition 0 is catching up after a start. ` + "`freshet hosts` lists them\n"

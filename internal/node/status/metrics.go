@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/machine/software"
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
@@ -27,6 +28,7 @@ var (
 	notReadyMetric   = metric("partitions_not_ready", "Partitions that the node cannot vouch for.")
 	auditsMetric     = metric("audits_total", "Audits of this node's copies that have finished.")
 	rawFeedsMetric   = metric("raw_feeds", "Sessions inside the region that are catching up by raw rows, and do not yet send only forwarded blocks.")
+	buildMetric      = metric("build_info", "Always 1. The label has the node's version of Freshet.", "version")
 	mendedMetric     = metric("rows_mended_total", "Rows that had silently diverged, and were put right.")
 
 	backlogRowsMetric  = metric("backlog_rows", "Rows that this node has yet to send to a site.", "to")
@@ -48,7 +50,7 @@ func (c Collector) Describe(out chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
 		rowsMetric, tombstonesMetric, bytesMetric, basesMetric, ageMetric, partitionsMetric, notReadyMetric,
 		auditsMetric, mendedMetric, backlogRowsMetric, backlogBytesMetric, overdueMetric,
-		feedsMetric, feedsLimitMetric, spilledMetric, importedMetric, rawFeedsMetric, sentMetric,
+		feedsMetric, feedsLimitMetric, spilledMetric, importedMetric, rawFeedsMetric, sentMetric, buildMetric,
 	} {
 		out <- description
 	}
@@ -63,6 +65,7 @@ func (c Collector) Collect(out chan<- prometheus.Metric) {
 	gauge := func(description *prometheus.Desc, value float64, labels ...string) {
 		out <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
+	gauge(buildMetric, 1, software.Version())
 	c.collectModels(state.Copies, gauge)
 	c.collectActivity(clock.Now(), state.Copies, out)
 	var total replica.CopyStatus

@@ -13,8 +13,10 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/machine/software"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/placement"
+	"github.com/larkfeed/freshet/internal/network/transport"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
@@ -60,7 +62,7 @@ type OriginOptions struct {
 // NewOrigin returns a monitor whose services are registered with server.
 func NewOrigin(node Node, options OriginOptions, server grpc.ServiceRegistrar) *Origin {
 	o := &Origin{node: node, options: options, started: clock.Now()}
-	o.sender.Store(&report.Sender{Name: node.Self.Name})
+	o.sender.Store(&report.Sender{Name: node.Self.Name, Software: software.Version()})
 	o.ages.Store(&groupAges{})
 	o.traffic = newOriginTraffic(o.started, node.Replica)
 	freshetv1.RegisterOperatorServiceServer(server, o)
@@ -88,7 +90,7 @@ func (o *Origin) Report(_ context.Context, request *report.ReportRequest) (*repo
 	}
 	now := clock.Now()
 	response := &report.ReportResponse{Sender: o.sender.Load(), Groups: o.options.Groups(), Uptime: inAgeUnits(now - o.started)}
-	response.Enrolment = o.options.Enrolment()
+	response.Enrolment, response.RaftProtocol = o.options.Enrolment(), transport.Protocol
 	response.Loads = o.options.Loads()
 	if request.WithWriters {
 		response.Writers = o.options.Writers.describe(now)

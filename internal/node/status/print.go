@@ -46,6 +46,7 @@ func Print(w io.Writer, s *freshetv1.StatusResponse) {
 		}
 		return fmt.Sprintf("%s\t%s\t%s\t%s", o.Name, o.Address, state, groupsLed(s.Groups, o.Name))
 	})
+	printSoftware(w, s.Software)
 	if len(s.Warnings) == 0 {
 		fmt.Fprintln(w, "\nAll is well.")
 	}

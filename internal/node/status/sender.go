@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/machine/software"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/node/status/report"
@@ -27,7 +28,7 @@ type linkTrend struct {
 
 // observeSender describes an origin node or a relay as a sender to other sites.
 func (n Node) observeSender(now time.Duration, state replica.Status, links linkTrends) *report.Sender {
-	sender := &report.Sender{Name: n.Self.Name, Trouble: n.trouble(), Sicknesses: n.sicknesses()}
+	sender := &report.Sender{Name: n.Self.Name, Software: software.Version(), Trouble: n.trouble(), Sicknesses: n.sicknesses()}
 	sender.EgressBitsPerSecond = n.Exchange.Egress()
 	feeds := map[partition.Model][]replica.FeedStatus{}
 	for _, held := range state.Copies {

@@ -480,10 +480,12 @@ type ReportResponse struct {
 	// The file's feeds.waiting_weight.
 	WaitingWeight float64 `protobuf:"fixed64,61,opt,name=waiting_weight,json=waitingWeight,proto3" json:"waiting_weight,omitempty"`
 	// Only the leader of group 0 knows these.
-	Loads         []*v1.LoadStatus   `protobuf:"bytes,80,rep,name=loads,proto3" json:"loads,omitempty"`
-	Releases      *Releases          `protobuf:"bytes,81,opt,name=releases,proto3" json:"releases,omitempty"`
-	Writers       []*v1.WriterStatus `protobuf:"bytes,95,rep,name=writers,proto3" json:"writers,omitempty"`
-	Activity      *Activity          `protobuf:"bytes,96,opt,name=activity,proto3" json:"activity,omitempty"`
+	Loads    []*v1.LoadStatus   `protobuf:"bytes,80,rep,name=loads,proto3" json:"loads,omitempty"`
+	Releases *Releases          `protobuf:"bytes,81,opt,name=releases,proto3" json:"releases,omitempty"`
+	Writers  []*v1.WriterStatus `protobuf:"bytes,95,rep,name=writers,proto3" json:"writers,omitempty"`
+	Activity *Activity          `protobuf:"bytes,96,opt,name=activity,proto3" json:"activity,omitempty"`
+	// Nodes with different ones refuse each other.
+	RaftProtocol  string `protobuf:"bytes,130,opt,name=raft_protocol,json=raftProtocol,proto3" json:"raft_protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,6 +602,13 @@ func (x *ReportResponse) GetActivity() *Activity {
 		return x.Activity
 	}
 	return nil
+}
+
+func (x *ReportResponse) GetRaftProtocol() string {
+	if x != nil {
+		return x.RaftProtocol
+	}
+	return ""
 }
 
 // Activity is what one origin node knows of the tables' use.
@@ -1740,7 +1749,9 @@ func (x *Group) GetSeatless() bool {
 type Sender struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Links []*Link                `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
+	// Its version of Freshet.
+	Software string  `protobuf:"bytes,7,opt,name=software,proto3" json:"software,omitempty"`
+	Links    []*Link `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
 	// What an operator should put right, such as a full disk.
 	Trouble string `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// Whether any of its feeds has an audit to finish.
@@ -1788,6 +1799,13 @@ func (*Sender) Descriptor() ([]byte, []int) {
 func (x *Sender) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *Sender) GetSoftware() string {
+	if x != nil {
+		return x.Software
 	}
 	return ""
 }
@@ -2525,6 +2543,8 @@ type Host struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ShardIndex uint32                 `protobuf:"varint,1,opt,name=shard_index,json=shardIndex,proto3" json:"shard_index,omitempty"`
 	ShardCount uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// Its version of Freshet.
+	Software string `protobuf:"bytes,15,opt,name=software,proto3" json:"software,omitempty"`
 	// Why it is not ready. Empty if it is.
 	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The models that it refuses, if the cluster has several.
@@ -2585,6 +2605,13 @@ func (x *Host) GetShardCount() uint32 {
 		return x.ShardCount
 	}
 	return 0
+}
+
+func (x *Host) GetSoftware() string {
+	if x != nil {
+		return x.Software
+	}
+	return ""
 }
 
 func (x *Host) GetRefusal() string {
@@ -2771,7 +2798,7 @@ const file_report_proto_rawDesc = "" +
 	"\rReportRequest\x12%\n" +
 	"\x0eonly_enrolment\x18( \x01(\bR\ronlyEnrolment\x12!\n" +
 	"\fwith_writers\x18_ \x01(\bR\vwithWriters\x12#\n" +
-	"\rwith_activity\x18` \x01(\bR\fwithActivity\"\xe7\x04\n" +
+	"\rwith_activity\x18` \x01(\bR\fwithActivity\"\x8d\x05\n" +
 	"\x0eReportResponse\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x120\n" +
 	"\x06groups\x18\x02 \x03(\v2\x18.freshet.report.v1.GroupR\x06groups\x120\n" +
@@ -2784,7 +2811,8 @@ const file_report_proto_rawDesc = "" +
 	"\x05loads\x18P \x03(\v2\x16.freshet.v1.LoadStatusR\x05loads\x127\n" +
 	"\breleases\x18Q \x01(\v2\x1b.freshet.report.v1.ReleasesR\breleases\x122\n" +
 	"\awriters\x18_ \x03(\v2\x18.freshet.v1.WriterStatusR\awriters\x127\n" +
-	"\bactivity\x18` \x01(\v2\x1b.freshet.report.v1.ActivityR\bactivity\"\xc3\x04\n" +
+	"\bactivity\x18` \x01(\v2\x1b.freshet.report.v1.ActivityR\bactivity\x12$\n" +
+	"\rraft_protocol\x18\x82\x01 \x01(\tR\fraftProtocol\"\xc3\x04\n" +
 	"\bActivity\x12%\n" +
 	"\x0epartitions_led\x18\x01 \x03(\rR\rpartitionsLed\x122\n" +
 	"\x05sizes\x18\x02 \x03(\v2\x1c.freshet.report.v1.TableSizeR\x05sizes\x12;\n" +
@@ -2888,9 +2916,10 @@ const file_report_proto_rawDesc = "" +
 	"overridden\x18@ \x01(\x06R\n" +
 	"overridden\x12 \n" +
 	"\vquarantined\x18\t \x03(\tR\vquarantined\x12\x1a\n" +
-	"\bseatless\x18+ \x01(\bR\bseatlessJ\x04\b?\x10@\"\xa8\x02\n" +
+	"\bseatless\x18+ \x01(\bR\bseatlessJ\x04\b?\x10@\"\xc4\x02\n" +
 	"\x06Sender\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bsoftware\x18\a \x01(\tR\bsoftware\x12-\n" +
 	"\x05links\x18\x02 \x03(\v2\x17.freshet.report.v1.LinkR\x05links\x12\x18\n" +
 	"\atrouble\x18\x03 \x01(\tR\atrouble\x12\x1a\n" +
 	"\bauditing\x18\x04 \x01(\bR\bauditing\x123\n" +
@@ -2971,12 +3000,13 @@ const file_report_proto_rawDesc = "" +
 	"\aTrouble\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x18\n" +
 	"\aexample\x18\x02 \x01(\tR\aexample\x12.\n" +
-	"\x05cause\x18\x03 \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause\"\xde\x03\n" +
+	"\x05cause\x18\x03 \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause\"\xfa\x03\n" +
 	"\x04Host\x12\x1f\n" +
 	"\vshard_index\x18\x01 \x01(\rR\n" +
 	"shardIndex\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
-	"shardCount\x12\x18\n" +
+	"shardCount\x12\x1a\n" +
+	"\bsoftware\x18\x0f \x01(\tR\bsoftware\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\x12%\n" +
 	"\x0eunready_models\x18x \x03(\tR\runreadyModels\x12\x1d\n" +
 	"\n" +

@@ -194,7 +194,7 @@ class Node(_message.Message):
     def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., shard_index: _Optional[int] = ..., shard_count: _Optional[int] = ..., serves: bool = ..., transition: _Optional[_Union[Transition, str]] = ...) -> None: ...
 
 class Host(_message.Message):
-    __slots__ = ("name", "address", "shard_index", "shard_count", "ready", "reason", "unready_models")
+    __slots__ = ("name", "address", "shard_index", "shard_count", "ready", "reason", "unready_models", "software")
     NAME_FIELD_NUMBER: _ClassVar[int]
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
     SHARD_INDEX_FIELD_NUMBER: _ClassVar[int]
@@ -202,6 +202,7 @@ class Host(_message.Message):
     READY_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
     UNREADY_MODELS_FIELD_NUMBER: _ClassVar[int]
+    SOFTWARE_FIELD_NUMBER: _ClassVar[int]
     name: str
     address: str
     shard_index: int
@@ -209,4 +210,5 @@ class Host(_message.Message):
     ready: bool
     reason: str
     unready_models: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., shard_index: _Optional[int] = ..., shard_count: _Optional[int] = ..., ready: bool = ..., reason: _Optional[str] = ..., unready_models: _Optional[_Iterable[str]] = ...) -> None: ...
+    software: str
+    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., shard_index: _Optional[int] = ..., shard_count: _Optional[int] = ..., ready: bool = ..., reason: _Optional[str] = ..., unready_models: _Optional[_Iterable[str]] = ..., software: _Optional[str] = ...) -> None: ...
