@@ -46,7 +46,7 @@ I first used one for both the rescue and rollbacks. Reading `audit/lifecycle` sh
 
 - A load that replaces a whole table ends every load that began before it, since nothing tells a killed one from a slow one. A trainer now [stops such an import](bugs/733-import-goes-on-beside-a-later-attach.md). So [does an import](bugs/775-whole-beside-a-slower-import.md).
 - Files that are imported one after another each give a receipt. Nothing tells the origin that more will come.
-- If a term has had two futures, as on machines that were rolled back with their memory, a salvage of the other future could prove a point of that term. Points now [carry tags](bugs/735-other-future-proves-a-receipt.md), which leaves [766](bugs/766-fork-that-the-log-never-saw.md).
+- If a term has had two futures, as on machines that were rolled back with their memory, a salvage of the other future could prove a point of that term. Points now [carry tags](bugs/735-other-future-proves-a-receipt.md), and [begin terms of their own](bugs/766-fork-that-the-log-never-saw.md).
 
 ## Cost
 

@@ -6,7 +6,7 @@ A model that had not written [receipts](receipts.md) read them, and then tried t
 
 All came from reading. Random runs then found nothing more.
 [730](bugs/730-mirror-without-rows-gives-a-receipt.md) and [732](bugs/732-empty-export-gives-a-receipt.md) have one cause: a load that brought no rows counted as all of the table.
-[731](bugs/731-attach-elsewhere-keeps-a-table-refused.md), [733](bugs/733-import-goes-on-beside-a-later-attach.md) and [734](bugs/734-restore-of-a-part-succeeds.md) are fixed too. [735](bugs/735-other-future-proves-a-receipt.md) was fixed later, but for [766](bugs/766-fork-that-the-log-never-saw.md).
+[731](bugs/731-attach-elsewhere-keeps-a-table-refused.md), [733](bugs/733-import-goes-on-beside-a-later-attach.md) and [734](bugs/734-restore-of-a-part-succeeds.md) are fixed too. [735](bugs/735-other-future-proves-a-receipt.md) was fixed later, as was [766](bugs/766-fork-that-the-log-never-saw.md).
 After a rescue, the advice to "import all of it again" did not close the table without `--others delete`. It now says so.
 
 ## What held

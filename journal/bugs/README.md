@@ -463,7 +463,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 760: [A trainer with the wrong weights replaced the live model](760-wrong-weights-replace-the-model.md) (fixed in part)
 - 761: [Noise on rows that no step had trained was published](761-noise-on-untrained-rows.md)
 - 765: [An override could begin an era past the last](765-override-past-the-last-era.md)
-- 766: [A salvage can prove a receipt by a fork that the log never saw](766-fork-that-the-log-never-saw.md) (open)
+- 766: [A salvage can prove a receipt by a fork that the log never saw](766-fork-that-the-log-never-saw.md)
 - 775: [A table passed for whole beside a slower import under another writer](775-whole-beside-a-slower-import.md)
 - 776: [A restore that was killed before its switch left `base` served](776-killed-restore-leaves-base-live.md)
 - 777: [A table is whole after the first of several imports in turn](777-first-of-several-imports.md) (open)

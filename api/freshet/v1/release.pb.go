@@ -773,9 +773,11 @@ func (x *Receipt) GetFirstWeights() []uint64 {
 }
 
 type FindTermRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Version       uint64                 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Version uint64                 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`
+	// Have the group's next version begin a term, if its history has room. The caller then takes that version for a receipt's point.
+	BeginTerm     bool `protobuf:"varint,3,opt,name=begin_term,json=beginTerm,proto3" json:"begin_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -824,13 +826,22 @@ func (x *FindTermRequest) GetVersion() uint64 {
 	return 0
 }
 
+func (x *FindTermRequest) GetBeginTerm() bool {
+	if x != nil {
+		return x.BeginTerm
+	}
+	return false
+}
+
 type FindTermResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"fixed64,1,opt,name=term,proto3" json:"term,omitempty"`
 	// The version of the group's last override, or zero.
 	Override uint64 `protobuf:"fixed64,2,opt,name=override,proto3" json:"override,omitempty"`
 	// Tells this version from one that rolled-back machines issue again in the same term. It is zero if unknown.
-	Tag           uint32 `protobuf:"fixed32,3,opt,name=tag,proto3" json:"tag,omitempty"`
+	Tag uint32 `protobuf:"fixed32,3,opt,name=tag,proto3" json:"tag,omitempty"`
+	// The group has done what begin_term asks.
+	BeganTerm     bool `protobuf:"varint,4,opt,name=began_term,json=beganTerm,proto3" json:"began_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -886,6 +897,13 @@ func (x *FindTermResponse) GetTag() uint32 {
 	return 0
 }
 
+func (x *FindTermResponse) GetBeganTerm() bool {
+	if x != nil {
+		return x.BeganTerm
+	}
+	return false
+}
+
 type RecordRescueRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -893,10 +911,12 @@ type RecordRescueRequest struct {
 	Broken     []string `protobuf:"bytes,2,rep,name=broken,proto3" json:"broken,omitempty"`
 	Unservable []string `protobuf:"bytes,3,rep,name=unservable,proto3" json:"unservable,omitempty"`
 	// The receipts' points that only a salvage proves. From now on this version of the group, under this term and tag, proves them too.
-	Salvaged      []uint64 `protobuf:"fixed64,4,rep,packed,name=salvaged,proto3" json:"salvaged,omitempty"`
-	Version       uint64   `protobuf:"fixed64,5,opt,name=version,proto3" json:"version,omitempty"`
-	Term          uint64   `protobuf:"fixed64,6,opt,name=term,proto3" json:"term,omitempty"`
-	Tag           uint32   `protobuf:"fixed32,7,opt,name=tag,proto3" json:"tag,omitempty"`
+	Salvaged []uint64 `protobuf:"fixed64,4,rep,packed,name=salvaged,proto3" json:"salvaged,omitempty"`
+	Version  uint64   `protobuf:"fixed64,5,opt,name=version,proto3" json:"version,omitempty"`
+	Term     uint64   `protobuf:"fixed64,6,opt,name=term,proto3" json:"term,omitempty"`
+	Tag      uint32   `protobuf:"fixed32,7,opt,name=tag,proto3" json:"tag,omitempty"`
+	// The term began after the salvage.
+	OwnTerm       bool `protobuf:"varint,8,opt,name=own_term,json=ownTerm,proto3" json:"own_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -978,6 +998,13 @@ func (x *RecordRescueRequest) GetTag() uint32 {
 		return x.Tag
 	}
 	return 0
+}
+
+func (x *RecordRescueRequest) GetOwnTerm() bool {
+	if x != nil {
+		return x.OwnTerm
+	}
+	return false
 }
 
 type RecordRescueResponse struct {
@@ -1594,14 +1621,18 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\x10STATE_FIRST_LOAD\x10\x01\x12\x0e\n" +
 	"\n" +
 	"STATE_OPEN\x10\x02\x12\x0f\n" +
-	"\vSTATE_WHOLE\x10\x03\"A\n" +
+	"\vSTATE_WHOLE\x10\x03\"`\n" +
 	"\x0fFindTermRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x06R\aversion\"T\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x1d\n" +
+	"\n" +
+	"begin_term\x18\x03 \x01(\bR\tbeginTerm\"s\n" +
 	"\x10FindTermResponse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x1a\n" +
 	"\boverride\x18\x02 \x01(\x06R\boverride\x12\x10\n" +
-	"\x03tag\x18\x03 \x01(\aR\x03tag\"\xbf\x01\n" +
+	"\x03tag\x18\x03 \x01(\aR\x03tag\x12\x1d\n" +
+	"\n" +
+	"began_term\x18\x04 \x01(\bR\tbeganTerm\"\xda\x01\n" +
 	"\x13RecordRescueRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06broken\x18\x02 \x03(\tR\x06broken\x12\x1e\n" +
@@ -1611,7 +1642,8 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\bsalvaged\x18\x04 \x03(\x06R\bsalvaged\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x06R\aversion\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x06R\x04term\x12\x10\n" +
-	"\x03tag\x18\a \x01(\aR\x03tag\"\x16\n" +
+	"\x03tag\x18\a \x01(\aR\x03tag\x12\x19\n" +
+	"\bown_term\x18\b \x01(\bR\aownTerm\"\x16\n" +
 	"\x14RecordRescueResponse\"B\n" +
 	"\x16CompleteReleaseRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +

@@ -27,6 +27,8 @@ type Point struct {
 	Terms    []uint64 `json:",omitempty"`
 	// Tags has the tag of each version, which tells two futures of its term apart; see package lineage.
 	Tags []uint32 `json:",omitempty"`
+	// OwnTerms says that every group's moment has its OwnTerm.
+	OwnTerms bool `json:",omitzero"`
 	// Salvaged has, for each group that has lost the point and got its rows back from a salvage, a moment after that rescue.
 	Salvaged map[int]Moment `json:",omitempty"`
 }
@@ -36,7 +38,13 @@ type Moment struct {
 	Version row.Version
 	Term    uint64
 	Tag     uint32 `json:",omitzero"`
+	// OwnTerm says that the term began after all rows that the moment stands for, so every future of the term has them.
+	OwnTerm bool `json:",omitzero"`
 }
+
+// NeedsTag reports whether only its tag can prove the moment. Its term may have another future, which passes its version without its rows.
+// A moment from before there were tags has only ever had its term.
+func (m Moment) NeedsTag() bool { return m.Tag != 0 && !m.OwnTerm }
 
 // NewPoint takes a version of each group, the terms that issued them, and their tags.
 func NewPoint(versions []row.Version, terms []uint64, tags ...uint32) Point {
@@ -49,7 +57,7 @@ func NewPoint(versions []row.Version, terms []uint64, tags ...uint32) Point {
 // MomentsOf lists those of a group that each prove the point. It is empty for the zero Point.
 func (p Point) MomentsOf(group int) (moments []Moment) {
 	if group < len(p.Versions) {
-		moments = append(moments, Moment{Version: p.Versions[group]})
+		moments = append(moments, Moment{Version: p.Versions[group], OwnTerm: p.OwnTerms})
 		if group < len(p.Terms) {
 			moments[0].Term = p.Terms[group]
 		}

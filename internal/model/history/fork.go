@@ -8,6 +8,8 @@ import (
 
 // LastShared returns the last version that two positions are known to have from the same log.
 // It is zero if they remember no term in common.
+//
+// If one leader seems to have gone on from there in both, then it was rolled back while it ran, to some time in their last common term.
 func LastShared(a, b Position) row.Version {
 	places := make(map[Term]int, len(b.Terms))
 	for j, term := range b.Terms {
@@ -15,7 +17,11 @@ func LastShared(a, b Position) row.Version {
 	}
 	for i, term := range slices.Backward(a.Terms) {
 		if j, shared := places[term]; shared {
-			return min(a.endOfTerm(i), b.endOfTerm(j))
+			last := min(a.endOfTerm(i), b.endOfTerm(j))
+			if last < min(a.Highest, b.Highest) && areOfOneLeader(a.TermOf(last+1), b.TermOf(last+1)) {
+				return term.After
+			}
+			return last
 		}
 	}
 	return 0

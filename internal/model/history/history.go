@@ -20,7 +20,7 @@ import (
 // MaxTerms is how many terms a history keeps. A copy that has missed more cannot be judged, and is not fed until an override.
 const MaxTerms = 4096
 
-// Term is a leader's term that has issued versions. An override or a resume begins one too. The zero Term is an unknown one.
+// Term is a leader's term that has issued versions. An override, a resume or a receipt's point begins one too. The zero Term is an unknown one.
 type Term struct {
 	ID uint64
 	// After is the group's last version before the term began.

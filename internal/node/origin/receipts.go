@@ -74,26 +74,32 @@ func parseLoadStep(request *freshetv1.RecordLoadRequest) (*loadStep, error) {
 // takePoint returns one that follows all that any group has acknowledged.
 func (s *releaseService) takePoint(ctx context.Context) (catalog.Point, error) {
 	versions, terms := make([]row.Version, s.origin.shape.Groups), make([]uint64, s.origin.shape.Groups)
-	tags := make([]uint32, len(versions))
+	tags, ownTerms := make([]uint32, len(versions)), make([]bool, len(versions))
 	calls, ctx := errgroup.WithContext(ctx)
 	for number := range versions {
 		calls.Go(func() error {
 			moment, err := s.origin.takeMoment(ctx, number)
-			versions[number], terms[number], tags[number] = moment.Version, moment.Term, moment.Tag
+			versions[number], terms[number], tags[number], ownTerms[number] = moment.Version, moment.Term, moment.Tag, moment.OwnTerm
 			return err
 		})
 	}
 	err := calls.Wait()
-	return catalog.NewPoint(versions, terms, tags...), asStatus(err)
+	point := catalog.NewPoint(versions, terms, tags...)
+	point.OwnTerms = !slices.Contains(ownTerms, false)
+	return point, asStatus(err)
 }
 
 func (o *origin) takeMoment(ctx context.Context, number int) (catalog.Moment, error) {
+	before, err := leader.AskReleases(ctx, o.leaders, number, freshetv1.ReleaseServiceClient.FindTerm, &freshetv1.FindTermRequest{Group: uint32(number), BeginTerm: true})
+	if err != nil {
+		return catalog.Moment{}, err
+	}
 	taken, err := o.leaders.Publish(ctx, &freshetv1.PublishToGroupRequest{Group: uint32(number)})
 	if err != nil {
 		return catalog.Moment{}, err
 	}
 	found, err := leader.AskReleases(ctx, o.leaders, number, freshetv1.ReleaseServiceClient.FindTerm, &freshetv1.FindTermRequest{Group: uint32(number), Version: taken.Version})
-	return catalog.Moment{Version: row.Version(taken.Version), Term: found.GetTerm(), Tag: found.GetTag()}, err
+	return catalog.Moment{Version: row.Version(taken.Version), Term: found.GetTerm(), Tag: found.GetTag(), OwnTerm: before.BeganTerm}, err
 }
 
 // sumOverrides returns a number that changes whenever any group is overridden.
@@ -118,7 +124,12 @@ func (s *releaseService) FindTerm(ctx context.Context, request *freshetv1.FindTe
 		return nil, err
 	}
 	version := row.Version(request.Version)
-	return &freshetv1.FindTermResponse{Term: l.TermOf(version), Tag: l.Refusals().VersionTag(version), Override: uint64(l.Refusals().History().Restamped)}, nil
+	found := &freshetv1.FindTermResponse{Term: l.TermOf(version), Tag: l.Refusals().VersionTag(version), Override: uint64(l.Refusals().History().Restamped)}
+	if entry, hasRoom := l.ContinuingEntry(drawTermID()); request.BeginTerm && hasRoom {
+		_, err = s.origin.proposeAndWait(ctx, int(request.Group), entry)
+		found.BeganTerm = true
+	}
+	return found, asStatus(err)
 }
 
 // confirmedLedger returns a group's, once it has applied all that was acknowledged before the call.

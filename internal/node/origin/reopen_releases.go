@@ -65,7 +65,7 @@ func (o *origin) judgeReceipts(number int, force bool) (*freshetv1.RecordRescueR
 			rescue.Unservable = append(rescue.Unservable, name)
 		case needed == ledger.InDoubt:
 			return nil, refusal("release %s is complete, but nothing proves that the origin has all rows of table %s, since its machines may have been "+
-				"rolled back while they ran: salvage every region, and add --force, so that its lookups fail until you have filled it again, "+
+				"rolled back while they ran, and the salvage cannot rule that out: salvage every region, and add --force, so that its lookups fail until you have filled it again, "+
 				"or have run `freshet release complete %s --force`", release, name, release)
 		default:
 			return nil, refusal("release %s is complete, but the origin has no rows of table %s, or not all: import a salvage that has them, "+
@@ -87,7 +87,7 @@ func (o *origin) settleReceipts(ctx context.Context, number int, force bool) err
 	}
 	now, err := o.takeMoment(ctx, number)
 	if err == nil {
-		rescue.Version, rescue.Term, rescue.Tag = uint64(now.Version), now.Term, now.Tag
+		rescue.Version, rescue.Term, rescue.Tag, rescue.OwnTerm = uint64(now.Version), now.Term, now.Tag, now.OwnTerm
 		_, err = leader.AskReleases(ctx, o.leaders, 0, freshetv1.ReleaseServiceClient.RecordRescue, rescue)
 	}
 	return asStatus(err)
@@ -97,7 +97,7 @@ func (o *origin) settleReceipts(ctx context.Context, number int, force bool) err
 func (s *releaseService) RecordRescue(ctx context.Context, request *freshetv1.RecordRescueRequest) (*freshetv1.RecordRescueResponse, error) {
 	rescue := catalog.Rescue{
 		Group: int(request.Group), Broken: request.Broken, Unservable: request.Unservable,
-		Now: catalog.Moment{Version: row.Version(request.Version), Term: request.Term, Tag: request.Tag},
+		Now: catalog.Moment{Version: row.Version(request.Version), Term: request.Term, Tag: request.Tag, OwnTerm: request.OwnTerm},
 	}
 	for _, id := range request.Salvaged {
 		rescue.Salvaged = append(rescue.Salvaged, catalog.PointID(id))

@@ -7,7 +7,6 @@ import (
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/entry"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // The machines are rolled back while they run, and go on in their term. One region has only followed that second future.
@@ -63,13 +62,43 @@ func TestTheLogProvesItsOwnReceiptOfAForkedTermLongAfterwards(t *testing.T) {
 
 // The second future is lost too, to a backup from before the two parted. So the group never sees that the term has forked.
 func TestASalvageProvesNoLostReceiptThoughTheLogHasNeitherFuture(t *testing.T) {
-	if knownbug.StillFails(t, "proves a load that it never had") {
-		return
-	}
 	second, lost := rolledBack(t)
 	f := newForked(t)
 	f.mustApply(Closing(OverrideEntry(afterTheLoss, 7, 0)), nil)
 	if f.importSalvage(Salvage{ID: 9, Position: second.history.At(second.version)}, second.version); f.Prove(table, lost) >= BySalvage {
 		t.Error("the salvage proves a load that it never had")
+	}
+}
+
+// takePointInOwnTerm does as the origin does. Every future draws the same random number.
+func (f forked) takePointInOwnTerm() catalog.Point {
+	continuing, hasRoom := f.ContinuingEntry(0x1234_5678_9abc_def0)
+	f.mustApply(continuing, nil)
+	point := f.takePoint(noon)
+	point.OwnTerms = hasRoom
+	return point
+}
+
+// Both futures end a load at one version. The log has neither, and only the salvage of the receipt's own future proves it.
+func TestAPointsOwnTermTellsWhichFutureASalvageHas(t *testing.T) {
+	first, second, restored := newForked(t), newForked(t), newForked(t)
+	first.mustApply(changeOfRow(noon, 3, 1))
+	second.mustApply(changeOfRow(noon, 4, 1))
+	lost := first.takePointInOwnTerm()
+	if again := second.takePointInOwnTerm(); again.Versions[0] != lost.Versions[0] {
+		t.Fatalf("the two futures have the points %+v and %+v", lost, again)
+	}
+	restored.mustApply(Closing(OverrideEntry(afterTheLoss, 7, 0)), nil)
+	restored.importSalvage(Salvage{ID: 9, Position: second.history.At(second.version)}, second.version)
+	restored.expectProof(lost, PartlySalvaged)
+	restored.importSalvage(Salvage{ID: 10, Position: first.history.At(first.version)}, first.version)
+	restored.expectProof(lost, BySalvage)
+}
+
+func TestAPointKeepsTheTermThatShowsARestart(t *testing.T) {
+	f := newForked(t)
+	f.mustApply(TermEntry(TermID(8, true)), nil)
+	if point := f.takePointInOwnTerm(); point.Terms[0] != TermID(8, true) {
+		t.Errorf("the point is %+v", point)
 	}
 }

@@ -4,7 +4,8 @@ package ledger
 //
 // A version and its term name one past, unless machines were rolled back while they ran, and gave the term two futures.
 // The version's tag names one past even then, so the log goes by that. It forgets tags, so it notes which points it has confirmed.
-// A salvage has no tags. It goes by terms, and proves nothing by one that the group has reason to think forked.
+// A salvage has no tags. It goes by terms, so a point begins a term of its own, all of whose futures have the point's rows.
+// A salvage proves no point that got a tag but no such term, and nothing by a term that the group has reason to think forked.
 
 import (
 	"slices"
@@ -87,7 +88,7 @@ func (c changes) proofBySalvage(salvage history.Position, frontier row.Version, 
 	switch {
 	case !reached:
 		return PartlySalvaged
-	case isForked:
+	case m.NeedsTag(), isForked:
 		return InDoubt
 	}
 	return BySalvage

@@ -16,8 +16,8 @@ const (
 	// mostSalvagedSpans are remembered. A salvage takes one, and one more each time that a trainer publishes meanwhile.
 	mostSalvagedSpans = 4096
 	mostSalvages      = 8
-	// mostSalvagedTerms is how many elections two salvages may be apart, and still be known to be of one history.
-	mostSalvagedTerms = 256
+	// mostSalvagedTerms is how many terms a salvage may be beyond another, or beyond a receipt, and still be known to be of its history.
+	mostSalvagedTerms = history.MaxTerms
 )
 
 // salvages is a value, like the changes that it is part of. Its slices and maps are only ever replaced.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -11,14 +12,23 @@ import (
 // TermEntry returns the entry with which a leader names its term. The id must be random.
 func TermEntry(id uint64) []byte { return binary.LittleEndian.AppendUint64([]byte{entry.KindTerm}, id) }
 
-// These are the flags of a term. Every new one has both. An older entry must be replayed as it was first applied.
+// These are the flags of a term. Every new leader's has the first two. An older entry must be replayed as it was first applied.
 const (
 	// keepsRegister says that the leader keeps a register of relays. A log whose
 	// first version follows such an entry has never fed a relay without seals.
 	keepsRegister = 1 << iota
 	// renewsAfterRestart has each row's next write take a version, if the term follows a restart; see unchanged.go.
 	renewsAfterRestart
+	// continuesTerm says that the leader is not new; see history.Term.Continuation.
+	continuesTerm
 )
+
+// ContinuingEntry returns the entry after which the next version begins a term. It reports false if the history has no room for one.
+// The term's id depends on the log's entries, since machines that were rolled back may draw the same random number again.
+func (l *Ledger) ContinuingEntry(random uint64) ([]byte, bool) {
+	_, tag := l.refusals.Newest()
+	return append(TermEntry(TermID(random^bits.RotateLeft64(uint64(tag), 32), false)), continuesTerm), l.refusals.Position().HasRoomToContinue()
+}
 
 // RegisteringTermEntry is TermEntry with one more byte, which has the flags.
 func RegisteringTermEntry(id uint64) []byte {
@@ -49,6 +59,12 @@ func (l *Ledger) nameTerm(body []byte) error {
 	var flags byte
 	if len(body) == 9 {
 		flags = body[8]
+	}
+	if flags&continuesTerm != 0 {
+		if l.nextTerm != 0 { // that term will do, and may have to show a restart
+			return nil
+		}
+		term.ID = l.history.TermOf(l.version).Continuation(term.ID)
 	}
 	if flags&keepsRegister != 0 && l.version == 0 {
 		l.refusals.Register(nil)

@@ -16,7 +16,9 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 // releaseState is empty in a salvage of a table that was not open, and in an export of 172943cd or before.
@@ -85,7 +87,7 @@ func (e Export) isOfAnotherReceipt(piece Piece) bool {
 // describeWholeness completes a piece whose rows have been read.
 func (e Export) describeWholeness(piece *Piece, s slice) {
 	if folders, isSalvage := e.Origin.(salvagedSource); isSalvage {
-		piece.Release = salvagedState(folders.Catalog(), s, piece.First)
+		piece.Release = salvagedState(folders.Catalog(), s, e.Salvage.partitionOf(s).Position.History, row.Version(piece.First))
 		table, _ := folders.Catalog().Table(s.table.Name)
 		piece.Options = folders.Catalog().ReceiptOf(table).Options
 		return
@@ -120,12 +122,18 @@ func (e Export) describeWholeness(piece *Piece, s slice) {
 // salvagedSource is a Source that has data folders behind it.
 type salvagedSource interface{ Catalog() *catalog.Catalog }
 
-// salvagedState is empty unless the folders' table was open, or their rows had not reached its receipt.
-func salvagedState(known *catalog.Catalog, s slice, frontier uint64) releaseState {
+// salvagedState is empty unless the folders' table was open, or their rows had not reached its receipt, by the rule of ledger.Prove.
+func salvagedState(known *catalog.Catalog, s slice, followed history.History, frontier row.Version) releaseState {
 	table, _ := known.Table(s.table.Name)
+	isReached := func(m catalog.Moment) bool {
+		term := followed.TermOf(m.Version).ID
+		// After an override, `freshet reopen` has held the receipt against the rows. Older points and histories may name no term.
+		goesByVersion := m.Version < followed.Restamped || m.Term == 0 || term == 0
+		return m.Version <= frontier && (goesByVersion || term == m.Term && !m.NeedsTag())
+	}
 	lacks := func(id catalog.PointID) bool {
-		versions := known.Point(id).Versions
-		return len(versions) > 0 && frontier < uint64(versions[partition.ID(s.partition).Group(len(versions))])
+		point := known.Point(id)
+		return len(point.Versions) > 0 && !slices.ContainsFunc(point.MomentsOf(partition.ID(s.partition).Group(len(point.Versions))), isReached)
 	}
 	switch state, receipt := known.TableState(table), known.ReceiptOf(table); {
 	case state == catalog.FirstLoad, lacks(receipt.First):

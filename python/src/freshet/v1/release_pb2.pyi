@@ -156,25 +156,29 @@ class Receipt(_message.Message):
     def __init__(self, state: _Optional[_Union[Receipt.State, str]] = ..., revision: _Optional[int] = ..., imported: _Optional[int] = ..., options: _Optional[bytes] = ..., whole_since: _Optional[_Iterable[int]] = ..., reason: _Optional[str] = ..., first_weights: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class FindTermRequest(_message.Message):
-    __slots__ = ("group", "version")
+    __slots__ = ("group", "version", "begin_term")
     GROUP_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
+    BEGIN_TERM_FIELD_NUMBER: _ClassVar[int]
     group: int
     version: int
-    def __init__(self, group: _Optional[int] = ..., version: _Optional[int] = ...) -> None: ...
+    begin_term: bool
+    def __init__(self, group: _Optional[int] = ..., version: _Optional[int] = ..., begin_term: bool = ...) -> None: ...
 
 class FindTermResponse(_message.Message):
-    __slots__ = ("term", "override", "tag")
+    __slots__ = ("term", "override", "tag", "began_term")
     TERM_FIELD_NUMBER: _ClassVar[int]
     OVERRIDE_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
+    BEGAN_TERM_FIELD_NUMBER: _ClassVar[int]
     term: int
     override: int
     tag: int
-    def __init__(self, term: _Optional[int] = ..., override: _Optional[int] = ..., tag: _Optional[int] = ...) -> None: ...
+    began_term: bool
+    def __init__(self, term: _Optional[int] = ..., override: _Optional[int] = ..., tag: _Optional[int] = ..., began_term: bool = ...) -> None: ...
 
 class RecordRescueRequest(_message.Message):
-    __slots__ = ("group", "broken", "unservable", "salvaged", "version", "term", "tag")
+    __slots__ = ("group", "broken", "unservable", "salvaged", "version", "term", "tag", "own_term")
     GROUP_FIELD_NUMBER: _ClassVar[int]
     BROKEN_FIELD_NUMBER: _ClassVar[int]
     UNSERVABLE_FIELD_NUMBER: _ClassVar[int]
@@ -182,6 +186,7 @@ class RecordRescueRequest(_message.Message):
     VERSION_FIELD_NUMBER: _ClassVar[int]
     TERM_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
+    OWN_TERM_FIELD_NUMBER: _ClassVar[int]
     group: int
     broken: _containers.RepeatedScalarFieldContainer[str]
     unservable: _containers.RepeatedScalarFieldContainer[str]
@@ -189,7 +194,8 @@ class RecordRescueRequest(_message.Message):
     version: int
     term: int
     tag: int
-    def __init__(self, group: _Optional[int] = ..., broken: _Optional[_Iterable[str]] = ..., unservable: _Optional[_Iterable[str]] = ..., salvaged: _Optional[_Iterable[int]] = ..., version: _Optional[int] = ..., term: _Optional[int] = ..., tag: _Optional[int] = ...) -> None: ...
+    own_term: bool
+    def __init__(self, group: _Optional[int] = ..., broken: _Optional[_Iterable[str]] = ..., unservable: _Optional[_Iterable[str]] = ..., salvaged: _Optional[_Iterable[int]] = ..., version: _Optional[int] = ..., term: _Optional[int] = ..., tag: _Optional[int] = ..., own_term: bool = ...) -> None: ...
 
 class RecordRescueResponse(_message.Message):
     __slots__ = ()

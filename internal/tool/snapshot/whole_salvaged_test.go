@@ -1,0 +1,36 @@
+package snapshot
+
+import (
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+func TestASalvageIsWholeOnlyByItsReceiptsOwnFuture(t *testing.T) {
+	shared := history.History{}.Begin(history.Term{ID: 1})
+	own := shared.Begin(history.Term{ID: 3, After: 99})
+	for name, c := range map[string]struct {
+		followed history.History
+		frontier row.Version
+		ownTerms bool
+		want     releaseState
+	}{
+		"the receipt's future":            {own, 100, true, ""},
+		"short of the receipt":            {own, 99, true, wasUnfinished},
+		"another future":                  {shared, 200, true, wasUnfinished},
+		"a point in a term of other rows": {own, 200, false, wasUnfinished},
+	} {
+		point, load := catalog.NewPoint([]row.Version{100}, []uint64{3}, 7), catalog.Load{Writer: "import"}
+		point.OwnTerms = c.ownTerms
+		known, err := (&catalog.Catalog{Tables: map[string]row.Table{items.Name: row.NewTable(items.Name, row.FP16, 2)}}).Edit(0, func(edit catalog.Edit) error {
+			err := edit.BeginLoad(load, []string{items.Name}, func(string) bool { return true })
+			edit.FinishLoad(load, map[string]catalog.Ending{items.Name: {}}, point)
+			return err
+		})
+		if got := salvagedState(known, slice{items, 0}, c.followed, c.frontier); got != c.want || err != nil {
+			t.Errorf("%s: got %q (%v), want %q", name, got, err, c.want)
+		}
+	}
+}
