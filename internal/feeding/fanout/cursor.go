@@ -1,0 +1,70 @@
+package fanout
+
+import "github.com/larkfeed/freshet/internal/model/row"
+
+// Cursor is one session's place in a log.
+//
+// Invariant: Began <= Unacknowledged <= Next <= the log's End.
+type Cursor struct {
+	// Began is the entry at which the cursor started.
+	Began uint64
+	// Unacknowledged is the first entry that the receiver may lack, and Next the first that it has not been sent.
+	Unacknowledged, Next uint64
+	// theirs is what the receiver held when it subscribed.
+	theirs Held
+}
+
+// Join returns a cursor at the log's end, for a receiver that will get all earlier rows in another way.
+func (l *Log[B]) Join(theirs Held) Cursor { return cursorAt(l.End(), theirs) }
+
+// Resume returns a cursor from which the log has all that a receiver lacks, or false if there is no such place.
+func (l *Log[B]) Resume(theirs Held) (Cursor, bool) {
+	if theirs.CoversAny(l.last) {
+		return l.Join(theirs), true
+	}
+	for number := l.End() - 1; number >= l.First(); number-- {
+		if theirs.CoversAny(l.At(number).resumesFrom) {
+			return cursorAt(number, theirs), true
+		}
+	}
+	return Cursor{}, false
+}
+
+func cursorAt(number uint64, theirs Held) Cursor {
+	return Cursor{Began: number, Unacknowledged: number, Next: number, theirs: theirs}
+}
+
+// Spare moves a cursor past the entries that its receiver holds, and those that the caller knows to be needless.
+// Call it whenever the cursor or the log's end has moved. It changes nothing but the cursor.
+func (l *Log[B]) Spare(c *Cursor, needless func(*B) bool) {
+	spared := func(number uint64) bool {
+		entry := l.At(number)
+		return needless(&entry.Block) || c.theirs.CoversAny(entry.Names)
+	}
+	for c.Next < l.End() && spared(c.Next) {
+		if c.Unacknowledged == c.Next {
+			c.Unacknowledged++
+		}
+		c.Next++
+	}
+	for c.Unacknowledged < c.Next && spared(c.Unacknowledged) {
+		c.Unacknowledged++
+	}
+}
+
+// Acknowledge takes the receiver's word that it has so many entries from Began on. It reports false if it was not sent that many.
+func (c *Cursor) Acknowledge(count uint64) bool {
+	if count > c.Next-c.Began {
+		return false
+	}
+	c.Unacknowledged = max(c.Unacknowledged, c.Began+count)
+	return true
+}
+
+// Frontier lowers the frontier that a receiver could otherwise be promised to what the entries that it may lack allow.
+func (l *Log[B]) Frontier(c *Cursor, otherwise row.Version) row.Version {
+	if c.Unacknowledged == l.End() {
+		return otherwise
+	}
+	return min(otherwise, l.At(c.Unacknowledged).Floor.Version())
+}
