@@ -15,6 +15,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/network/leader"
+	"github.com/larkfeed/freshet/internal/network/reach"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -118,6 +119,10 @@ func quickestOrigin(ctx context.Context, addresses []string, options []grpc.Dial
 func raceOrigins(
 	ctx context.Context, addresses []string, headStart time.Duration, options []grpc.DialOption, ask describer,
 ) (*grpc.ClientConn, *freshetv1.DescribeResponse, error) {
+	addresses, err := listOrigins(addresses)
+	if err != nil {
+		return nil, nil, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	reached, failed := make(chan reachedOrigin), make(chan error, len(addresses))
@@ -151,6 +156,18 @@ func raceOrigins(
 		}
 	}
 	return nil, nil, errors.Join(errors.New("no origin node answered"), errors.Join(failures...), ctx.Err())
+}
+
+// listOrigins reads the addresses that a caller has given, as it typed them.
+func listOrigins(typed []string) ([]string, error) {
+	if len(typed) == 0 {
+		return nil, errors.New("origins: give the address of at least one origin node")
+	}
+	addresses, err := reach.List(typed...)
+	if err != nil {
+		return nil, fmt.Errorf("origins: %w", err)
+	}
+	return addresses, nil
 }
 
 type reachedOrigin struct {

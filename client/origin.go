@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -39,8 +38,9 @@ type PublishedRow struct {
 // DialOrigin waits until one of the given origin nodes answers, or ctx ends. The
 // result stays with that cluster: if another is made under its name, calls fail.
 func DialOrigin(ctx context.Context, origins []string, options ...grpc.DialOption) (*Origin, error) {
-	if len(origins) == 0 {
-		return nil, errors.New("origins: give the address of at least one origin node")
+	origins, err := listOrigins(origins)
+	if err != nil {
+		return nil, err
 	}
 	o := &Origin{options: options}
 	description, err := describeAnyOrigin(ctx, origins, options)

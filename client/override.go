@@ -17,6 +17,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/network/leader"
+	"github.com/larkfeed/freshet/internal/network/reach"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -271,7 +272,9 @@ func (o *overrider) listening(ctx context.Context) []string {
 			continue
 		}
 		probing.Go(func() {
-			connection, err := (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", node.Address)
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			connection, err := reach.Dial(ctx, new(net.Dialer), node.Address)
 			if err != nil {
 				return
 			}

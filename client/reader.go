@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/larkfeed/freshet/internal/network/reach"
 )
 
 const (
@@ -52,7 +55,14 @@ type connections struct {
 // NewReader connects to a region through any of its relays. The context bounds
 // only this call. If the region cannot tell which of several releases is live, it waits up to 20 seconds, and then fails.
 func NewReader(ctx context.Context, relays []string, options ...grpc.DialOption) (*Reader, error) {
-	d := &discovery{options: options, given: slices.Clone(relays), relays: map[string]*grpc.ClientConn{}, servers: map[string]*server{}}
+	if len(relays) == 0 {
+		return nil, errors.New("no relays: give the address of at least one relay of the region")
+	}
+	relays, err := reach.List(relays...)
+	if err != nil {
+		return nil, fmt.Errorf("relays: %w", err)
+	}
+	d := &discovery{options: options, given: relays, relays: map[string]*grpc.ClientConn{}, servers: map[string]*server{}}
 	view, err := firstRoutes(ctx, d, relays)
 	if err == nil {
 		view, err = d.awaitLiveRelease(ctx, view)
@@ -71,9 +81,6 @@ func NewReader(ctx context.Context, relays []string, options ...grpc.DialOption)
 }
 
 func firstRoutes(ctx context.Context, d *discovery, relays []string) (*routes, error) {
-	if len(relays) == 0 {
-		return nil, errors.New("no relays: give the address of at least one relay of the region")
-	}
 	for _, address := range relays {
 		if err := d.addRelay(address); err != nil {
 			return nil, err
@@ -81,6 +88,9 @@ func firstRoutes(ctx context.Context, d *discovery, relays []string) (*routes, e
 	}
 	given := len(d.relays)
 	view, err := d.refresh(ctx)
+	if err != nil && reach.AwaitSlowNames(ctx, relays) {
+		view, err = d.refresh(ctx)
+	}
 	if err == nil && len(d.relays) > given {
 		return d.refresh(ctx)
 	}

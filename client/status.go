@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -24,6 +25,10 @@ const (
 // Give several. A sick node may be slow to answer, and one that is cut off takes all the others to be down.
 // So Status prefers the first answer from a node that reaches most origin nodes.
 func Status(ctx context.Context, origins []string, options ...grpc.DialOption) (*freshetv1.StatusResponse, error) {
+	origins, err := listOrigins(origins)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers, failed := make(chan *freshetv1.StatusResponse, len(origins)), make(chan error, len(origins))
@@ -31,7 +36,9 @@ func Status(ctx context.Context, origins []string, options ...grpc.DialOption) (
 	for _, address := range origins {
 		go func() {
 			asking <- struct{}{}
-			defer func() { <-asking }()
+			makeWay := sync.OnceFunc(func() { <-asking })
+			defer makeWay()
+			defer time.AfterFunc(secondOpinion, makeWay).Stop() // silent addresses must not hold up the rest
 			if status, err := askStatus(ctx, address, options); err != nil {
 				failed <- fmt.Errorf("%s: %w", address, err)
 			} else {

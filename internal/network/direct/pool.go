@@ -12,6 +12,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/network/rawio"
+	"github.com/larkfeed/freshet/internal/network/reach"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -45,7 +46,7 @@ func (t Target) connect(ctx context.Context) (net.Conn, error) {
 	if t.Dial != nil {
 		return t.Dial(ctx, t.Address)
 	}
-	return new(net.Dialer).DialContext(ctx, "tcp", t.Address)
+	return reach.Dial(ctx, new(net.Dialer), t.Address)
 }
 
 // Pool is a client's connections to one host. It is safe for concurrent use, and a nil Pool never has any.

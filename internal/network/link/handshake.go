@@ -18,6 +18,7 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/network/admission"
 	"github.com/larkfeed/freshet/internal/network/idcheck"
+	"github.com/larkfeed/freshet/internal/network/reach"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -106,13 +107,25 @@ func (x *Exchange) keepDialled(ctx context.Context, remote Remote) {
 
 // call dials a remote and serves the connection until it ends. An error means that it never began.
 func (x *Exchange) call(ctx context.Context, remote Remote) error {
+	// The name is looked up before the call is paid for, and a call tries one address: the budget has room for no more.
+	route, err := reach.Find(ctx, remote.Address)
+	if err != nil {
+		return err
+	}
+	if err = x.callAt(ctx, remote, route.Address); err != nil {
+		route.Failed()
+	}
+	return err
+}
+
+func (x *Exchange) callAt(ctx context.Context, remote Remote, address string) error {
 	s := newSocket(ctx)
 	defer s.Close()
 	if err := x.meterIfRemote(s, remote.Site); err != nil {
 		return err
 	}
 	own := x.newGreeting()
-	if err := x.introduce(s, remote.Address, own.hello); err != nil {
+	if err := x.introduce(s, address, own.hello); err != nil {
 		return err
 	}
 	answer, err := readHello(s.stream())

@@ -91,10 +91,13 @@ func (l *permit) judgeKernel(now time.Duration) {
 	watch.last, watch.lastAt = state, now
 }
 
-// Trouble returns the kernel's setting that has lately kept a link below its budget, or nil.
+// Trouble returns what has lately held a link back, or nil: the loss of large packets, or a setting of the kernel's.
 func (x *Exchange) Trouble(now time.Duration) error {
 	x.throttle.mu.Lock()
 	defer x.throttle.mu.Unlock()
+	if err := x.throttle.lostLargePackets(now); err != nil {
+		return err
+	}
 	if now-x.throttle.troubleAt > troubleLasts {
 		return nil
 	}

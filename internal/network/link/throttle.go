@@ -21,12 +21,15 @@ type throttle struct {
 	// trouble is the last that any socket has found, at troubleAt; see kernel_limits.go.
 	trouble   error
 	troubleAt time.Duration
+	// holes has the signs that large packets to a site are lost; see large_packets.go.
+	holes map[string]*hole
 }
 
 // permit is one socket's place in the throttle.
 type permit struct {
 	throttle *throttle
 	flow     *budget.Flow
+	site     string
 	turns    chan budget.Turn       // holds the one turn that was asked for
 	counters func() budget.Counters // nil until connected; guarded by throttle.mu
 	remote   replica.Identity       // zero until the hellos are exchanged; guarded by throttle.mu
@@ -45,6 +48,7 @@ type permit struct {
 	bytesRead  int
 	busyUntil  time.Duration
 	kernel     kernelWatch
+	stall      stallWatch
 }
 
 // A busy socket's counters are read each budget.Step. Most of a large cluster's sockets carry only pings, and reading
@@ -59,7 +63,7 @@ const (
 func newThrottle() *throttle {
 	return &throttle{
 		opened: make(chan struct{}, 1), roused: make(chan struct{}, 1),
-		limiter: budget.NewLimiter(clock.Now()), permits: map[*budget.Flow]*permit{},
+		limiter: budget.NewLimiter(clock.Now()), permits: map[*budget.Flow]*permit{}, holes: map[string]*hole{},
 	}
 }
 
@@ -142,7 +146,7 @@ func (t *throttle) open(site string) (*permit, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.permits[flow] = &permit{throttle: t, flow: flow, turns: make(chan budget.Turn, 1)}
+	t.permits[flow] = &permit{throttle: t, flow: flow, site: site, stall: stallWatch{openedAt: clock.Now()}, turns: make(chan budget.Turn, 1)}
 	signal(t.opened)
 	return t.permits[flow], nil
 }
@@ -153,6 +157,7 @@ func (l *permit) observe() {
 		counters := l.counters()
 		l.observedAt = clock.Now()
 		l.flow.Observe(l.observedAt, counters)
+		l.stall.observe(l.observedAt, counters)
 		queued := counters.Unsent + counters.Unacked
 		l.hasQueue, l.bytesRead = queued > 0, 0
 		if queued > quietBytes {
@@ -233,8 +238,9 @@ func (l *permit) read(bytes int) (wait time.Duration) {
 }
 
 func (l *permit) close() {
-	l.throttle.with(func(time.Duration, *budget.Limiter) {
+	l.throttle.with(func(now time.Duration, _ *budget.Limiter) {
 		l.observe()
+		l.judgeStall(now)
 		l.flow.Close()
 		delete(l.throttle.permits, l.flow)
 	})

@@ -48,11 +48,14 @@ func (p *Port) accept(ctx context.Context) error {
 	}
 }
 
+// keepAlive has a firewall remember an idle connection, whatever client made it. Only feeds come from other sites, and they ping instead.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 30 * time.Second, Interval: 30 * time.Second, Count: 20}
+
 // handOver reports whether a branch took the connection.
 func (p *Port) handOver(ctx context.Context, conn *net.TCPConn, accepted *connection) bool {
 	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	to, served, err := p.sort(ctx, conn, accepted)
-	if !keep() || err != nil || to != p.feeds && conn.SetKeepAlive(true) != nil {
+	if !keep() || err != nil || to != p.feeds && conn.SetKeepAliveConfig(keepAlive) != nil {
 		return false
 	}
 	if to == p.probes && conn.SetWriteBuffer(probeBuffer) != nil || to == p.web && accepted.ration != nil && conn.SetWriteBuffer(webBuffer) != nil {

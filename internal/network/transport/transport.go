@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/clusterid"
+	"github.com/larkfeed/freshet/internal/network/reach"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
@@ -171,7 +172,7 @@ func (t *Transport) dial(ctx context.Context, node, address, path string, query 
 		return deadlineConn{}, nil, errors.New("this node has no cluster id yet")
 	}
 	// A short timeout, because after a cut a fresh SYN beats the kernel's next retry.
-	raw, err := (&net.Dialer{Timeout: time.Second}).DialContext(ctx, "tcp", address)
+	raw, err := reach.Dial(ctx, &net.Dialer{Timeout: time.Second}, address)
 	if err != nil {
 		return deadlineConn{}, nil, err
 	}

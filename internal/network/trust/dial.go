@@ -1,7 +1,9 @@
 package trust
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"time"
 
 	"google.golang.org/grpc"
@@ -10,6 +12,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/network/reach"
 )
 
 // answerWindow is how much a node may send unasked. gRPC would find a size by probing
@@ -24,6 +27,13 @@ var giveUpIfUnacknowledged = grpc.WithKeepaliveParams(keepalive.ClientParameters
 // Scheme begins the target of every connection. It has gRPC hand an address to the dialer as it is.
 const Scheme = "passthrough:///"
 
+// connect uses no proxy: nodes place a caller by its address, and https_proxy is meant for the internet.
+// It leaves keep-alive probes to the node, since under giveUpIfUnacknowledged one lost probe would break the connection.
+func connect(ctx context.Context, address string) (net.Conn, error) {
+	systemsOwn := net.KeepAliveConfig{Enable: true, Idle: -1, Interval: -1, Count: -1}
+	return reach.Dial(ctx, &net.Dialer{KeepAliveConfig: systemsOwn}, address)
+}
+
 // Dial returns a gRPC connection that connects when first used, and under TLS only to a node
 // of the role. A node counts as down if it has not accepted within the timeout. The options win.
 func Dial(role Role, address string, timeout time.Duration, options ...grpc.DialOption) (*grpc.ClientConn, error) {
@@ -32,7 +42,7 @@ func Dial(role Role, address string, timeout time.Duration, options ...grpc.Dial
 	defaults := []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		Expect(role),
-		grpc.WithNoProxy(), // nodes place a caller by its address, and https_proxy is meant for the internet
+		grpc.WithContextDialer(connect),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: timeout}),
 		grpc.WithStaticStreamWindowSize(answerWindow),
 		grpc.WithStaticConnWindowSize(answerWindow),

@@ -8,6 +8,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
+
+	"github.com/larkfeed/freshet/internal/network/reach"
 )
 
 // silenceAdvice is for a caller whose SYNs get no answer. It cannot tell a node that ignores it from a machine that is down.
@@ -24,6 +26,9 @@ var ExplainSilence = grpc.WithChainUnaryInterceptor(
 		failure := status.Convert(err)
 		// gRPC passes on only the text of a failed attempt to connect.
 		stillConnecting := failure.Code() == codes.DeadlineExceeded && connection.GetState() == connectivity.Connecting
+		if unresolved := reach.Unresolved(strings.TrimPrefix(connection.Target(), Scheme)); stillConnecting && unresolved != nil {
+			return status.Errorf(failure.Code(), "%s (%v)", failure.Message(), unresolved)
+		}
 		if stillConnecting || strings.Contains(failure.Message(), "dial tcp") && strings.Contains(failure.Message(), "i/o timeout") {
 			return status.Errorf(failure.Code(), "%s (%s)", failure.Message(), silenceAdvice)
 		}

@@ -4,15 +4,15 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"net/netip"
 	"regexp"
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
 
 	"github.com/dustin/go-humanize"
 	"github.com/xhit/go-str2duration/v2"
+
+	"github.com/larkfeed/freshet/internal/network/reach"
 )
 
 // shortUnits turns "10 minutes" into "10m". A capital M stays, since it often means months.
@@ -105,28 +105,8 @@ func parseName(text string) (string, error) {
 	return text, nil
 }
 
-var hostNamePattern = regexp.MustCompile(`^([A-Za-z0-9_-]+\.)*[A-Za-z0-9_-]*[A-Za-z][A-Za-z0-9_-]*\.?$`)
-
-// CheckAddress returns an error that names the cause, unless text is a HOST:PORT that could be dialled.
-func CheckAddress(text string) error {
-	host, port, err := net.SplitHostPort(text)
-	number, _ := strconv.ParseUint(port, 10, 32)
-	_, notIP := netip.ParseAddr(host)
-	switch {
-	case strings.Contains(text, "$") || strings.Contains(text, "{{"):
-		return fmt.Errorf("%q has a variable that nothing has expanded: put its value in its place", text)
-	case strings.ContainsFunc(text, unicode.IsSpace):
-		return fmt.Errorf("%q has a space in it: remove that", text)
-	case err != nil || host == "" || number == 0 || number > math.MaxUint16:
-		return fmt.Errorf("%q is not an address: write HOST:PORT, such as 10.0.0.1:7400", text)
-	case notIP != nil && !hostNamePattern.MatchString(host):
-		return fmt.Errorf("%q is neither an IP address nor a host's name: check its spelling", host)
-	}
-	return nil
-}
-
 func parseAddress(text string) (string, error) {
-	if err := CheckAddress(text); err != nil {
+	if err := reach.Check(text); err != nil {
 		return "", err
 	}
 	host, _, _ := net.SplitHostPort(text)

@@ -31,6 +31,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/network/port"
+	"github.com/larkfeed/freshet/internal/network/reach"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/lookup"
@@ -73,11 +74,11 @@ type host struct {
 
 // Run runs a host until ctx ends, and returns nil after a clean stop.
 func Run(ctx context.Context, options Options) error {
-	for address := range strings.SplitSeq(options.Relay, ",") {
-		if err := config.CheckAddress(withHost(address)); err != nil {
-			return fmt.Errorf("--relay: %w: give the HOST:PORT of any relay of the region", err)
-		}
+	relays, err := reach.List(options.Relay)
+	if err != nil {
+		return fmt.Errorf("--relay: %w: give the HOST:PORT of any relay of the region", err)
 	}
+	options.Relay = strings.Join(relays, ",")
 	folder, err := disk.OS(options.Data)
 	if err != nil {
 		return fmt.Errorf("--data: %w", err)
@@ -105,14 +106,6 @@ func Run(ctx context.Context, options Options) error {
 	return h.serve(ctx)
 }
 
-// withHost spells out an address such as ":7400".
-func withHost(address string) string {
-	if strings.HasPrefix(address, ":") {
-		return "localhost" + address
-	}
-	return address
-}
-
 // advertised returns the address to give to clients.
 func advertised(chosen, bound string) (string, error) {
 	machine, number, err := net.SplitHostPort(cmp.Or(chosen, bound))
@@ -120,7 +113,7 @@ func advertised(chosen, bound string) (string, error) {
 		machine, err = os.Hostname()
 	}
 	if err == nil && chosen != "" {
-		err = config.CheckAddress(withHost(chosen))
+		err = reach.Check(reach.WithHost(chosen))
 	}
 	if err != nil {
 		return "", fmt.Errorf("--advertise: %w: give the HOST:PORT at which clients reach this host", err)

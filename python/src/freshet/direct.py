@@ -202,10 +202,19 @@ class Pool:
         machine, _, port = self._address.rpartition(":")
         connection = socket.create_connection((machine.strip("[]"), int(port)), TIMEOUT)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        _keep_alive(connection)
         if context := self._credentials.context:
             connection = context.wrap_socket(connection, server_hostname=self._pin.server_name("host"))
         connection.setblocking(False)
         return connection
+
+
+def _keep_alive(connection: socket.socket) -> None:
+    """A firewall then remembers an idle connection. One that it has forgotten anyway breaks before a call needs it."""
+    idle = getattr(socket, "TCP_KEEPIDLE", None) or getattr(socket, "TCP_KEEPALIVE")  # noqa: B009 (macOS has this one)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option, value in ((idle, 15), (socket.TCP_KEEPINTVL, 5), (socket.TCP_KEEPCNT, 3)):
+        connection.setsockopt(socket.IPPROTO_TCP, option, value)
 
 
 def advance_any(calls: list[DirectCall], seconds: float) -> list[DirectCall]:

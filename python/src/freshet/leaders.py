@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 
 import grpc
 
+from freshet.addresses import Names
 from freshet.backoff import Backoff
 from freshet.credentials import Credentials
 from freshet.dial_window import DialWindow
@@ -53,8 +54,14 @@ class _Watch:
 class Leaders:
     """Safe for concurrent use."""
 
-    def __init__(self, addresses: Iterable[str], credentials: Credentials, pin: ClusterPin | None = None) -> None:
-        self._credentials, self._pin = credentials, pin
+    def __init__(
+        self,
+        addresses: Iterable[str],
+        credentials: Credentials,
+        pin: ClusterPin | None = None,
+        names: Names | None = None,
+    ) -> None:
+        self._credentials, self._pin, self._names = credentials, pin, names or Names()
         self._client = secrets.randbits(64)  # so that a node which is watched twice counts this client once
         #: Is called when the way to some group may have changed. It must not block.
         self.on_change: Callable[[], None] = lambda: None
@@ -156,7 +163,8 @@ class Leaders:
             self._changed.wait_for(lambda: self._dials.may_begin(place) or self._closed.is_set())
         backoff = Backoff()
         while not self._closed.is_set():
-            with contextlib.closing(Node(address, "origin", self._credentials.current(), self._pin)) as node:
+            target = self._names.look_up(address)
+            with contextlib.closing(Node(address, "origin", self._credentials.current(), self._pin, target)) as node:
                 refusal = None
                 try:
                     self._listen(_Watch(node, node.watch_leaders(self._client), place))

@@ -57,13 +57,6 @@ class Stream(Protocol[Answer_co]):
     def cancel(self) -> bool: ...
 
 
-def list_addresses(addresses: str | Sequence[str]) -> list[str]:
-    listed = [address.strip() for address in (addresses.split(",") if isinstance(addresses, str) else addresses)]
-    if not listed or not all(listed):
-        raise ValueError(f"addresses are {addresses!r}: give at least one, as HOST:PORT")
-    return listed
-
-
 def shuffled(addresses: Iterable[str]) -> list[str]:
     """It leaves the random module's generator alone, which trainers seed alike."""
     listed = list(addresses)
@@ -94,9 +87,16 @@ class Node:
     """
 
     def __init__(
-        self, address: str, role: NodeRole, credentials: grpc.ChannelCredentials | None, pin: ClusterPin | None = None
+        self,
+        address: str,
+        role: NodeRole,
+        credentials: grpc.ChannelCredentials | None,
+        pin: ClusterPin | None = None,
+        target: str | None = None,
     ) -> None:
+        """A target from Names takes the place of the name in the address, for as long as the node lasts."""
         self.address = address
+        self._target = target or address
         self.role = role
         self._credentials = credentials
         self._pin = pin or ClusterPin()
@@ -112,10 +112,10 @@ class Node:
 
     def dial(self) -> None:
         if self._credentials is None:
-            self._channel = grpc.insecure_channel(self.address, _OPTIONS)
+            self._channel = grpc.insecure_channel(self._target, _OPTIONS)
         else:  # A certificate names its node's role, and not its address.
             name = ("grpc.ssl_target_name_override", self._pin.server_name(self.role))
-            self._channel = grpc.secure_channel(self.address, self._credentials, [*_OPTIONS, name])
+            self._channel = grpc.secure_channel(self._target, self._credentials, [*_OPTIONS, name])
 
     def hang_up(self) -> None:
         self.hung_up = True

@@ -13,6 +13,7 @@ from typing import Self, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from freshet.addresses import Names, list_addresses
 from freshet.arrays import Array
 from freshet.backoff import Backoff
 from freshet.batch import Batch, new_stamp
@@ -24,7 +25,7 @@ from freshet.interrupts import close_or_abandon
 from freshet.lag_reporter import LagReporter
 from freshet.lane import Answer, Part, seconds_until
 from freshet.leaders import Leaders
-from freshet.node import ClusterPin, Node, SilentError, describe, list_addresses, shuffled
+from freshet.node import ClusterPin, Node, SilentError, describe, shuffled
 from freshet.origin import OriginReader
 from freshet.owner import Owner
 from freshet.packed_rows import PackedRows
@@ -81,12 +82,13 @@ class Publisher:
         # or set FRESHET_TLS, whenever the nodes have theirs. For what it costs, see journal/tls-within-the-budget.md.
         self._tls, self._credentials = tls, Credentials(tls)
         self._pin = ClusterPin()
+        self._names = Names()
         description = self._describe(shuffled(list_addresses(origins)), head_start=_NEXT_NODE_AFTER)
         self._pin.id = description.cluster_id
         self._model, self._names_release = model, bool(release)
         # A mirror that began on a live release goes on training that one after a switch.
         self._began_live = all(each.live_in for each in description.releases if each.name == self.release)
-        self._leaders = Leaders(list_addresses(origins), self._credentials, self._pin)
+        self._leaders = Leaders(list_addresses(origins), self._credentials, self._pin, self._names)
         self._router = Router(self._leaders, description.groups)
         self._lanes = self._router.lanes
         self._partitions = description.partitions
@@ -334,7 +336,8 @@ class Publisher:
 
         deadline, backoff = self._deadline(), Backoff()
         with contextlib.ExitStack() as stack:
-            nodes = [Node(address, "origin", self._credentials.current(), self._pin) for address in addresses]
+            credentials = self._credentials.current()
+            nodes = [Node(each, "origin", credentials, self._pin, self._names.last(each)) for each in addresses]
             for node in nodes:
                 stack.callback(node.close)
             timeout = min(self.timeout or math.inf, 20)

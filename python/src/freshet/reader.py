@@ -7,6 +7,7 @@ import time
 from collections.abc import Mapping, Sequence
 from typing import Any, Self
 
+from freshet.addresses import list_addresses
 from freshet.arrays import Array, Ids, as_ids
 from freshet.credentials import Credentials, Folder
 from freshet.discovery import Discovery
@@ -14,7 +15,6 @@ from freshet.errors import FreshetError
 from freshet.inbox import Inbox, LoopInbox, ThreadInbox, run_blocking
 from freshet.interrupts import Event, close_or_abandon
 from freshet.lookup import HedgeDelay, Lookup
-from freshet.node import list_addresses
 from freshet.owner import Owner
 from freshet.releases import name_in, release_of
 from freshet.results import Results

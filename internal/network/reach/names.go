@@ -1,0 +1,181 @@
+// Package reach turns the addresses that people give into connections.
+//
+// A name is looked up apart from any dial. Dials have timeouts of a second or two, and a resolver whose
+// first server is down takes five. So a lookup outlives the dial that began it, and its answer serves later ones.
+package reach
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// patience is how long a lookup is waited for when its name has an earlier answer. A resolver that is well takes less.
+	patience = 200 * time.Millisecond
+	// forgetAfter is how long a name that nobody dials is remembered, once there are manyNames.
+	forgetAfter = time.Hour
+	manyNames   = 4096
+)
+
+// book is what a process knows of host names. It is safe for concurrent use.
+type book struct {
+	lookup func(host string) ([]netip.Addr, error)
+
+	mu    sync.Mutex
+	names map[string]*name
+}
+
+// name is guarded by its book's lock.
+type name struct {
+	// addresses is the last answer, with the most promising address first. It is replaced, never changed in place.
+	addresses []netip.Addr
+	// failure is why the last lookup gave no answer, or nil.
+	failure error
+	// done is closed when the newest lookup, which began at began, has ended.
+	done    chan struct{}
+	began   time.Time
+	running bool
+	// wasSlow says that some lookup has outlasted patience.
+	wasSlow bool
+}
+
+// names is the process's one book, since many callers make a new connection for each call.
+var names = newBook(func(host string) ([]netip.Addr, error) {
+	return net.DefaultResolver.LookupNetIP(context.Background(), "ip", host) // resolv.conf bounds it
+})
+
+func newBook(lookup func(host string) ([]netip.Addr, error)) *book {
+	return &book{lookup: lookup, names: map[string]*name{}}
+}
+
+// resolve returns at least one address. It takes a fresh answer if that comes soon, or else the last one.
+func (b *book) resolve(ctx context.Context, host string) ([]netip.Addr, error) {
+	b.mu.Lock()
+	n := b.refresh(host)
+	done := n.done
+	var settle <-chan time.Time
+	if len(n.addresses) > 0 {
+		settle = time.After(patience - time.Since(n.began))
+	}
+	b.mu.Unlock()
+	select {
+	case <-done:
+	case <-settle:
+	case <-ctx.Done():
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(n.addresses) == 0 {
+		return nil, n.whyUnknown(host)
+	}
+	return n.addresses, nil
+}
+
+func (n *name) whyUnknown(host string) error {
+	if n.failure != nil {
+		return n.failure
+	}
+	return fmt.Errorf("no name server has answered for %s yet: check those in /etc/resolv.conf", host)
+}
+
+// refresh begins a lookup, unless one is running. The lock is held.
+func (b *book) refresh(host string) *name {
+	n := b.names[host]
+	if n == nil {
+		b.forgetUnused()
+		n = &name{}
+		b.names[host] = n
+	}
+	if !n.running {
+		n.running, n.began, n.done = true, time.Now(), make(chan struct{})
+		go func() {
+			found, err := b.lookup(host)
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			n.record(found, err)
+		}()
+	}
+	return n
+}
+
+func (b *book) forgetUnused() {
+	if len(b.names) < manyNames {
+		return
+	}
+	for host, n := range b.names {
+		if time.Since(n.began) > forgetAfter {
+			delete(b.names, host)
+		}
+	}
+}
+
+// record ends a lookup. Only a name server's word replaces an answer: its silence or its failure does not.
+func (n *name) record(found []netip.Addr, err error) {
+	if refusal, ok := errors.AsType[*net.DNSError](err); err == nil || ok && refusal.IsNotFound {
+		for i, address := range found {
+			found[i] = address.Unmap()
+		}
+		// Addresses that it had before keep their order, which dials have taught.
+		kept := slices.DeleteFunc(slices.Clone(n.addresses), func(old netip.Addr) bool { return !slices.Contains(found, old) })
+		n.addresses = append(kept, slices.DeleteFunc(found, func(a netip.Addr) bool { return slices.Contains(kept, a) })...)
+	}
+	n.failure, n.running = err, false
+	n.wasSlow = n.wasSlow || time.Since(n.began) > patience
+	close(n.done)
+}
+
+// demote has an address of a host tried after all its others.
+func (b *book) demote(host string, address netip.Addr) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if n := b.names[host]; n != nil {
+		if i := slices.Index(n.addresses, address); i >= 0 {
+			n.addresses = slices.Concat(n.addresses[:i], n.addresses[i+1:], []netip.Addr{address})
+		}
+	}
+}
+
+// Unresolved returns why the name in an address that has been dialled has no answer, or nil.
+func Unresolved(address string) error {
+	host, _, _ := net.SplitHostPort(address)
+	names.mu.Lock()
+	defer names.mu.Unlock()
+	if n := names.names[host]; n != nil && len(n.addresses) == 0 {
+		return n.whyUnknown(host)
+	}
+	return nil
+}
+
+// AwaitSlowNames is for a caller whose first calls to some addresses have all failed. It reports whether a slow
+// resolver may be why, and has answered by now, so that the calls are worth making again. It begins no lookup.
+func AwaitSlowNames(ctx context.Context, addresses []string) (answered bool) {
+	for _, address := range addresses {
+		host, _, _ := net.SplitHostPort(address)
+		answered = names.await(ctx, host) || answered
+	}
+	return answered && ctx.Err() == nil
+}
+
+func (b *book) await(ctx context.Context, host string) (slowAndAnswered bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	n := b.names[host]
+	if n == nil {
+		return false
+	}
+	if done := n.done; len(n.addresses) == 0 {
+		b.mu.Unlock()
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
+		b.mu.Lock()
+	}
+	return n.wasSlow && len(n.addresses) > 0
+}

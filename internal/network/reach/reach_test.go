@@ -1,0 +1,99 @@
+package reach
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestListsAreReadAsPeopleTypeThem(t *testing.T) {
+	var cases []struct {
+		Typed, Addresses []string
+		Refusal          string
+	}
+	text, err := os.ReadFile("../../../api/testdata/address_lists.json")
+	if err := errors.Join(err, json.Unmarshal(text, &cases)); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range cases {
+		got, err := List(c.Typed...)
+		if !slices.Equal(got, c.Addresses) || err != nil && !strings.Contains(err.Error(), c.Refusal) {
+			t.Errorf("%q: got %q, %v", c.Typed, got, err)
+		}
+	}
+}
+
+func TestOnlyANameServersWordReplacesAnAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			delay   time.Duration
+			ip      string
+			failure error
+		)
+		b := newBook(func(string) ([]netip.Addr, error) {
+			time.Sleep(delay)
+			if failure != nil {
+				return nil, failure
+			}
+			return []netip.Addr{netip.MustParseAddr(ip)}, nil
+		})
+		for _, step := range []struct {
+			what     string
+			delay    time.Duration
+			ip       string
+			failure  error
+			expected string
+		}{
+			{"a slow first lookup", 5 * time.Second, "10.0.0.1", nil, "no name server has answered for relay"},
+			{"its answer, which came meanwhile", 5 * time.Second, "10.0.0.1", nil, "10.0.0.1:1"},
+			{"a move that a slow resolver has yet to tell of", 5 * time.Second, "10.0.0.2", nil, "10.0.0.1:1"},
+			{"a resolver that times out", 5 * time.Second, "", &net.DNSError{IsTimeout: true}, "10.0.0.2:1"},
+			{"a resolver that fails", 0, "", &net.DNSError{IsTemporary: true}, "10.0.0.2:1"},
+			{"a move", time.Millisecond, "10.0.0.3", nil, "10.0.0.3:1"},
+			{"a name that is gone", 0, "", &net.DNSError{Err: "no such host", IsNotFound: true}, "no such host"},
+		} {
+			delay, ip, failure = step.delay, step.ip, step.failure
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			routes, err := b.routes(ctx, "relay:1")
+			cancel()
+			if err != nil && !strings.Contains(err.Error(), step.expected) || err == nil && routes[0].Address != step.expected {
+				t.Errorf("%s: got %v, %v; want %s", step.what, routes, err, step.expected)
+			}
+			time.Sleep(time.Minute)
+			synctest.Wait()
+		}
+	})
+}
+
+func TestASilentAddressCostsOneHeadStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBook(func(string) ([]netip.Addr, error) {
+			return []netip.Addr{netip.MustParseAddr("10.0.0.1"), netip.MustParseAddr("10.0.0.2"), netip.MustParseAddr("10.0.0.3")}, nil
+		})
+		connect := func(ctx context.Context, address string) (net.Conn, error) {
+			switch address {
+			case "10.0.0.1:1":
+				<-ctx.Done()
+				return nil, ctx.Err()
+			case "10.0.0.2:1":
+				return nil, errors.New("refused")
+			}
+			conn, _ := net.Pipe()
+			return conn, nil
+		}
+		for _, expected := range []time.Duration{headStart, 0} {
+			began := time.Now()
+			if _, err := b.dial(t.Context(), "relay:1", connect); err != nil || time.Since(began) != expected {
+				t.Errorf("the dial took %v, not %v: %v", time.Since(began), expected, err)
+			}
+		}
+	})
+}
