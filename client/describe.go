@@ -112,6 +112,10 @@ func describeAnyOrigin(ctx context.Context, addresses []string, options []grpc.D
 
 // quickestOrigin is describeOrigin, and leaves the connection to that node open.
 func quickestOrigin(ctx context.Context, addresses []string, options []grpc.DialOption, ask describer) (*grpc.ClientConn, *freshetv1.DescribeResponse, error) {
+	addresses, err := listOrigins(addresses)
+	if err != nil {
+		return nil, nil, err
+	}
 	return raceOrigins(ctx, addresses, 0, options, ask)
 }
 
@@ -119,10 +123,6 @@ func quickestOrigin(ctx context.Context, addresses []string, options []grpc.Dial
 func raceOrigins(
 	ctx context.Context, addresses []string, headStart time.Duration, options []grpc.DialOption, ask describer,
 ) (*grpc.ClientConn, *freshetv1.DescribeResponse, error) {
-	addresses, err := listOrigins(addresses)
-	if err != nil {
-		return nil, nil, err
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	reached, failed := make(chan reachedOrigin), make(chan error, len(addresses))
