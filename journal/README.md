@@ -42,7 +42,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An import does what its files say, or publishes nothing](importing-what-the-files-say.md)
 - [A ranker scores as its trainer does, or something raises](scoring-as-the-trainer.md)
 - [A call that reads a replaced weight raises](replaced-weights.md)
-- [A call is traced from where it takes a weight](tracing-from-a-taking.md)
+- [A call is traced from where it takes a weight](tracing-from-a-taking.md) (replaced)
+- [A cache outside the model is judged where it is read](caches-outside-the-model.md)
 - [Tries at breaking the mirror, the import and the ranker](tries-against-the-adapters.md)
 - [Relays and hosts keep checkpoints, and no log](relay-and-host-disks.md)
 - [Relays log coded blocks, and plain hosts write nothing](a-tenth-of-the-disk-writes.md)
@@ -223,6 +224,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Features meet in the audit, one step at a time](features-meet-in-the-audit.md)
 - [Tests that were replaced](tests-that-were-replaced.md)
 - [A check of the checkers and tests that changed with receipts and resumes](a-check-of-changed-checkers.md)
+- [A check of the arguments about freezes, imports and checkpoints, and of the tests beside them](a-check-of-the-last-arguments.md)
 - [The region's simulations on many seeds](many-seeds.md)
 
 [bugs/](bugs/README.md) has the bugs against the promises, one file each.

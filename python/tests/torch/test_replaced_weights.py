@@ -4,6 +4,7 @@ import contextlib
 import copy
 import gc
 import threading
+import types
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -13,7 +14,6 @@ from torch.utils.flop_counter import FlopCounterMode
 
 import freshet.torch
 from freshet.local import Cluster
-from freshet.torch.tracing import Trace
 
 X = torch.randn(3, 5, 4, generator=torch.Generator().manual_seed(0))
 REPLACED = "that the Ranker has replaced"
@@ -181,7 +181,7 @@ def plain():
 
 
 @pytest.mark.parametrize("how", ["no_grad", "grad", "inference", "autocast", "ranker.compile", "torch.compile"])
-def test_only_the_first_call_of_an_ordinary_model_is_traced(reader, publish, traced, how):
+def test_only_the_first_call_after_each_refresh_of_an_ordinary_model_is_traced(reader, publish, traced, how):
     """The program keeps the original, as the README's does, and the garbage collector never runs."""
     make = plain if "compile" in how else Ordinary
     publish(make())
@@ -202,7 +202,7 @@ def test_only_the_first_call_of_an_ordinary_model_is_traced(reader, publish, tra
                 for _ in range(2):
                     assert torch.equal(called(X), trained(X))
                 model(X)
-    assert len(traced) == 1
+    assert len(traced) == 3
 
 
 def test_calls_are_traced_for_just_as_long_as_something_holds_a_replaced_weight(
@@ -239,10 +239,11 @@ def test_a_tower_that_has_not_changed_is_not_replaced(reader, publish, traced):
     head = publish(nn.Linear(4, 1), "head")
     ranker.refresh()
     assert torch.equal(ranker(X), head(model[0](X)))
-    assert len(traced) == 1
+    assert torch.equal(ranker(X), head(model[0](X)))
+    assert len(traced) == 2
     held = model[1].weight
     assert torch.equal(ranker(X), head(model[0](X)))
-    assert (len(traced), held.shape) == (2, (1, 4))
+    assert (len(traced), held.shape) == (3, (1, 4))
 
 
 def test_calls_beside_refreshes_never_raise(reader, publish):
@@ -381,7 +382,7 @@ class Scoring(nn.Module):
         return score(self, *arguments)
 
 
-def test_a_later_call_is_traced_however_it_takes_the_weight_that_it_caches(reader, publish):
+def test_what_a_later_call_caches_raises_however_it_has_taken_the_weight(reader, publish):
     scores = [
         in_a_variable,
         in_inference_mode,
@@ -407,25 +408,6 @@ def test_a_later_call_is_traced_however_it_takes_the_weight_that_it_caches(reade
             assert torch.equal(ranker(score, None), trained(score, None))
 
 
-def test_code_that_uses_a_weight_up_is_traced_only_once(reader, publish, monkeypatch):
-    starts, real = [], Trace.start
-    monkeypatch.setattr(Trace, "start", lambda trace: starts.append(None) or real(trace))
-    scores = [
-        lambda model: model.layer(X),
-        lambda model: nn.functional.linear(X, model.layer.weight, model.layer.bias),
-        lambda model: X @ model.layer.weight.softmax(1).t() + model.layer.bias,
-    ]
-    publish(Scoring())
-    ranker = ranker_of(reader, Scoring())
-    for _ in range(2):
-        trained = publish(Scoring())
-        ranker.refresh()
-        with torch.no_grad():
-            for score in 20 * scores:
-                assert torch.equal(ranker(score), trained(score))
-    assert len(starts) == len(scores)
-
-
 def test_a_state_that_began_as_a_weight_may_be_passed_back_after_a_refresh(reader, publish):
     def step(model, state):
         return model.layer.weight.clone().add_(state)
@@ -439,7 +421,6 @@ def test_a_state_that_began_as_a_weight_may_be_passed_back_after_a_refresh(reade
         assert torch.equal(ranker(step, state), trained(step, state))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="compiled code does not ask layers for weights")
 def test_a_result_that_a_later_compiled_call_caches_outside_the_model_raises(reader, publish):
     publish(Scoring())
     ranker, kept = ranker_of(reader, Scoring()), []
@@ -451,3 +432,121 @@ def test_a_result_that_a_later_compiled_call_caches_outside_the_model_raises(rea
         ranker.refresh()
         with pytest.raises(ValueError, match=REPLACED):
             ranker(in_a_variable, kept)
+
+
+def caching(fill):
+    """Returns a way to score whose cache only a closure holds. The call that is told to fills it."""
+    kept = [torch.zeros(1, 4)]
+
+    def score(model, fills=False):
+        if fills:
+            kept[0] = fill(model.layer, kept[0])
+        return model.layer(X) + X @ kept[0].T
+
+    return score
+
+
+FILLS = {
+    "alone": lambda layer, _: layer.weight.clone(),
+    "in place": lambda layer, kept: kept.copy_(layer.weight),
+    "through data": lambda layer, kept: (kept.data.copy_(layer.weight), kept)[1],
+    "with a constant": lambda layer, _: layer.weight @ torch.eye(4),
+    "with items": lambda layer, _: layer(X[0, :4]).T,
+}
+
+
+@pytest.mark.parametrize("compiled", [False, True])
+@pytest.mark.parametrize("fill", FILLS)
+def test_a_cache_outside_the_model_raises_however_it_was_made(reader, publish, fill, compiled):
+    publish(Scoring())
+    ranker, score = ranker_of(reader, Scoring()), caching(FILLS[fill])
+    if compiled:
+        ranker.compile(backend="aot_eager")
+    with torch.no_grad():
+        for fills in False, True, False:
+            ranker(score, fills)
+        publish(Scoring())
+        ranker.refresh()
+        for _ in range(2):
+            with pytest.raises(ValueError, match=REPLACED):
+                ranker(score)
+
+
+def test_constants_inputs_and_fixed_tensors_outside_the_model_are_served(reader, publish):
+    constant, table, masks = torch.ones(1), torch.zeros(1), []
+
+    def score(model, batch=None):
+        if not masks:
+            masks.append(torch.ones(5, 1).tril_())
+        return model.layer(batch.x) * masks[0] + constant + table if batch else None
+
+    publish(Scoring())
+    ranker = ranker_of(reader, Scoring(), fixed=[table])
+    ranker(score)
+    for _ in range(2):
+        table += 1
+        trained, batch = publish(Scoring()), types.SimpleNamespace(x=X + 1)
+        ranker.refresh()
+        assert torch.equal(ranker(score, batch), trained(score, batch))
+
+
+KEPT = {}
+
+
+class Rare(nn.Linear):
+    def cache(self):
+        return KEPT
+
+    def forward(self, x, is_rare=False):
+        if not is_rare:
+            return super().forward(x)
+        if "items" not in self.cache():
+            self.cache()["items"] = super().forward(X)
+        return super().forward(x) * self.cache()["items"]
+
+
+class RareByName(nn.Linear):
+    def forward(self, x, is_rare=False):
+        kept = globals()["kept".upper()]
+        if is_rare and "items" not in kept:
+            kept["items"] = super().forward(X)
+        return super().forward(x) * (kept["items"] if is_rare else 1)
+
+
+@pytest.mark.parametrize("compiled", [False, True])
+@pytest.mark.parametrize("kind", [Rare, RareByName])
+def test_a_cache_that_the_first_call_after_a_refresh_does_not_read_raises(reader, publish, kind, compiled):
+    KEPT.clear()
+    publish(nn.Linear(4, 1))
+    ranker = ranker_of(reader, kind(4, 1))
+    if compiled:
+        ranker.compile(backend="aot_eager")
+    with torch.no_grad():
+        for is_rare in False, True:
+            ranker(X, is_rare)
+        trained = publish(nn.Linear(4, 1))
+        ranker.refresh()
+        for _ in range(2):
+            assert torch.equal(ranker(X), trained(X))
+        with pytest.raises(ValueError, match=REPLACED):
+            ranker(X, True)
+        KEPT.clear()
+        for _ in range(2):
+            assert torch.equal(ranker(X, True), trained(X) * trained(X))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a trace sees only tensors")
+def test_a_cache_outside_the_model_that_is_no_tensor_raises(reader, publish):
+    kept = []
+
+    def score(model):
+        kept[:] = kept or model.layer.weight.tolist()
+        return X @ torch.tensor(kept).T
+
+    publish(Scoring())
+    ranker = ranker_of(reader, Scoring())
+    ranker(score)
+    publish(Scoring())
+    ranker.refresh()
+    with pytest.raises(ValueError, match=REPLACED):
+        ranker(score)

@@ -13,7 +13,7 @@ from freshet.reader import Reader
 
 if TYPE_CHECKING:
     from freshet.torch.old_weights import OldWeights
-    from freshet.torch.takings import Takings
+    from freshet.torch.outside import Check
 
 
 @dataclass(frozen=True)
@@ -26,13 +26,13 @@ class Scope:
     old_weights: "OldWeights"
     #: By a table's full name, the facts of all its stand-ins as JSON, or none if a tower's record has been compared.
     stand_ins: Mapping[str, tuple[str, ...]]
+    #: Whether its calls could read a cache outside the model.
+    check: "Check"
 
 
 class _ThisThread(threading.local):
     def __init__(self) -> None:
         self.scope: Scope | None = None
-        #: Set once the call is traced.
-        self.takings: Takings | None = None
 
 
 this_thread = _ThisThread()
