@@ -71,7 +71,7 @@ func (p *Partition) setBasesAside(now time.Duration, table *rowset.Table, rows [
 // setBasesAside does that for one session. A receiver that has sent the block itself needs none of its bases.
 func (s *Sender) setBasesAside(now time.Duration, table *rowset.Table, rows []row.Row, slots []store.Slot, isOwnBlock bool) {
 	f, p := s.feed, s.feed.partition
-	bases, lowest := blockBases{block: p.log.end(), table: table, setAsideAt: now}, p.Rows.Frontier
+	bases, lowest := blockBases{block: p.log.End(), table: table, setAsideAt: now}, p.Rows.Frontier
 	var changes []coding.Change
 	for i, arriving := range rows {
 		if i%prefetch.Batch == 0 {
@@ -112,7 +112,7 @@ func (s *Sender) setAside(bases blockBases) {
 
 // hasBasesToSend reports whether some bases must go ahead of the next block.
 func (s *Sender) hasBasesToSend() bool {
-	return len(s.bases) > 0 && s.bases[0].block <= s.cursor.next && !s.bases[0].replacesBlock
+	return len(s.bases) > 0 && s.bases[0].block <= s.cursor.Next && !s.bases[0].replacesBlock
 }
 
 // takeBases returns those. To the receiver they are raw rows like any others.
@@ -123,10 +123,10 @@ func (s *Sender) takeBases() *wire.Rows {
 
 // takeBlock returns the block at the cursor, in the form that this receiver can decode. Its bases must have been taken.
 func (s *Sender) takeBlock() *wire.Rows {
-	if len(s.bases) > 0 && s.bases[0].block == s.cursor.next {
+	if len(s.bases) > 0 && s.bases[0].block == s.cursor.Next {
 		return s.takeSetAside()
 	}
-	return s.feed.partition.log.at(s.cursor.next).rows
+	return s.feed.partition.log.At(s.cursor.Next).Block.rows
 }
 
 func (s *Sender) takeSetAside() *wire.Rows {

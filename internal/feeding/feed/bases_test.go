@@ -57,7 +57,7 @@ func TestUnsentBasesHoldTheFrontierBack(t *testing.T) {
 func TestUnsentBasesGoBackToTheBacklogWithTheirFloors(t *testing.T) {
 	r := newRegion(t)
 	host := r.newHostWithUnsentBases()
-	r.relay.log.blocks[0].rows.Block[100] ^= 1
+	r.relay.log.At(r.relay.log.First()).Block.rows.Block[100] ^= 1
 	host.turn()
 	if host.sender.Forwarding() || r.relay.log.baseBytes != 0 {
 		t.Fatalf("after a block that failed, %d bytes of bases are kept", r.relay.log.baseBytes)

@@ -28,6 +28,7 @@ func (p *Partition) DropTable(table *rowset.Table, version row.Version) {
 	}
 	changed := max(table.Bytes(), 1) // so that a checkpoint frees the disk too
 	p.Changed += changed
+	p.log.changed += changed // every session begins with the drops
 	p.gatherDrop(table, version, changed)
 	table.SetDropped(version)
 	if table.RemoveUpTo(version) {

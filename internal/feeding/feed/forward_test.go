@@ -188,8 +188,8 @@ func TestReceiversThatHaveCaughtUpGetTheBytesThatCrossed(t *testing.T) {
 			t.Errorf("%d bytes crossed, and %d were forwarded", r.imported.raw, h.forwarded)
 		}
 	}
-	if r.relay.log.bytes != 0 {
-		t.Errorf("the log keeps %d bytes that every receiver has acknowledged", r.relay.log.bytes)
+	if r.relay.log.bytes() != 0 {
+		t.Errorf("the log keeps %d bytes that every receiver has acknowledged", r.relay.log.bytes())
 	}
 }
 
@@ -203,8 +203,8 @@ func TestABlockIsNotSentBackToItsSender(t *testing.T) {
 	r.publish()
 	there.drain()
 	host.expectOnlyForwarded()
-	if there.to.log.bytes != 0 {
-		t.Errorf("the log keeps %d bytes for the relay that sent them", there.to.log.bytes)
+	if there.to.log.bytes() != 0 {
+		t.Errorf("the log keeps %d bytes for the relay that sent them", there.to.log.bytes())
 	}
 	if back.drain(); back.raw+back.forwarded > 0 {
 		t.Errorf("%d bytes went back", back.raw+back.forwarded)
@@ -229,8 +229,8 @@ func TestAReceiverThatFallsOffTheLogLosesNothingAndHoldsNobodyUp(t *testing.T) {
 		fast, stalled := r.newHost(), r.newHost()
 		for range 8 {
 			r.publish()
-			if fast.expectOnlyForwarded(); r.relay.log.bytes > r.relay.logLimit() {
-				t.Fatalf("the log has %d bytes", r.relay.log.bytes)
+			if fast.expectOnlyForwarded(); r.relay.log.bytes() > r.relay.logLimit() {
+				t.Fatalf("the log has %d bytes", r.relay.log.bytes())
 			}
 		}
 		if stalled.sender.Forwarding() || stalled.sender.Comparing() {
@@ -265,7 +265,7 @@ func TestABitThatFlipsInTheLogDoesNotArrive(t *testing.T) {
 	r := newRegion(t)
 	host := r.newHost()
 	r.publish()
-	r.relay.log.blocks[1].rows.Block[100] ^= 1
+	r.relay.log.At(r.relay.log.First() + 1).Block.rows.Block[100] ^= 1
 	if host.drain(); host.raw == 0 {
 		t.Error("nothing was sent again")
 	}
@@ -285,7 +285,7 @@ func TestAReceiverWithTwoSendersWastesLittle(t *testing.T) {
 		sibling.drain()
 		first.drain()
 		second.drain()
-		runs[second.sender.cursor.began] = true
+		runs[second.sender.cursor.Began] = true
 	}
 	if len(runs) > 5 {
 		t.Errorf("the second sender began to forward %d times in %d rounds, though it is always too late", len(runs), rounds)
@@ -379,7 +379,7 @@ func TestAReceiptForBlocksThatWereNotSentEndsTheSession(t *testing.T) {
 	r := newRegion(t)
 	host := r.newHost()
 	r.publish()
-	if err := host.sender.HandleReceipt(0, &wire.Receipt{Run: host.sender.cursor.began, Applied: 1}); err == nil {
+	if err := host.sender.HandleReceipt(0, &wire.Receipt{Run: host.sender.cursor.Began, Applied: 1}); err == nil {
 		t.Error("it was believed")
 	}
 }

@@ -30,6 +30,21 @@ func (r *Receiver) applyForwarded(context Context, forwarded *wire.Forwarded) er
 	if r.receipts.failed {
 		return nil
 	}
+	if r.partition.log.Has(forwarded.Names) {
+		r.hold(forwarded.Held) // it has come from another relay already
+	} else if err := r.applyNewBlock(context, forwarded); err != nil || r.receipts.failed {
+		return err
+	}
+	r.receipts.applied = forwarded.Offset + 1
+	r.receipts.unacknowledged += len(forwarded.Rows.Block)
+	if r.receipts.unacknowledged >= receiptBytes || forwarded.WantsReceipt {
+		r.receipts.due = true
+	}
+	return nil
+}
+
+// applyNewBlock applies a block, or notes that the run has failed.
+func (r *Receiver) applyNewBlock(context Context, forwarded *wire.Forwarded) error {
 	table, err := r.partition.rowTableNamed(forwarded.Rows.Table)
 	if err != nil {
 		return err
@@ -37,20 +52,18 @@ func (r *Receiver) applyForwarded(context Context, forwarded *wire.Forwarded) er
 	rows, err := r.decode(context, table, forwarded.Rows)
 	if err != nil {
 		r.receipts.failed, r.receipts.due = true, true
+		r.partition.log.Disown()
 		return nil
 	}
+	r.hold(forwarded.Held)
+	context.names = forwarded.Names
 	r.apply(context, table, rows, context.Decoder.Sums(), nil, forwarded.Rows)
-	r.receipts.applied = forwarded.Offset + 1
-	r.receipts.unacknowledged += len(forwarded.Rows.Block)
-	if r.receipts.unacknowledged >= receiptBytes {
-		r.receipts.due = true
-	}
 	return nil
 }
 
-// ignores reports whether a message, which may be nil, belongs to a run that has failed.
-func (r *receipts) ignores(forwarded *wire.Forwarded) bool {
-	return forwarded != nil && forwarded.Run == r.run && r.failed
+// ignores reports whether a message, which may be nil, belongs to a run that has failed, or has a block that the copy holds.
+func (r *Receiver) ignores(forwarded *wire.Forwarded) bool {
+	return forwarded != nil && (forwarded.Run == r.receipts.run && r.receipts.failed || r.partition.log.Has(forwarded.Names))
 }
 
 // acknowledgeAll makes a receipt due, if any block is waiting for one. It follows

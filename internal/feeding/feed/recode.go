@@ -68,10 +68,19 @@ func (s *Sender) recode(now time.Duration, table *rowset.Table, rows []row.Row, 
 	}
 	f.shortenKeys(table, changes)
 	s.setAside(blockBases{
-		block: p.log.end(), table: table, setAsideAt: now, floor: frontier.NewFloor(p.Rows.Frontier),
+		block: p.log.End(), table: table, setAsideAt: now, floor: frontier.NewFloor(p.Rows.Frontier),
 		rows: p.log.encodeChanges(table.ID(), changes), replacesBlock: true,
 	})
 	return changes
+}
+
+// dropSparedRecoding drops the next of what was set aside, and says so, if that replaces a block that the receiver was spared.
+func (s *Sender) dropSparedRecoding() bool {
+	spared := len(s.bases) > 0 && s.bases[0].replacesBlock && s.bases[0].block < s.cursor.Next
+	if spared {
+		s.takeSetAside()
+	}
+	return spared
 }
 
 // encodeChanges returns a new block that is as short as the coder can make it.

@@ -52,6 +52,7 @@ type walks struct {
 // Step takes one step of the partition's walks, if it has any. Call it at every tick.
 func (p *Partition) Step(now time.Duration) {
 	p.LimitSharing(now)
+	p.expireLog(now)
 	left := p.step
 	p.backlogs.Step(&left)
 	for _, f := range p.feeds {

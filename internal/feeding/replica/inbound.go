@@ -64,13 +64,14 @@ func (c *Copy) Subscribe(now time.Duration, peer *Peer, prepare func(*Inbound, *
 		return
 	}
 	c.retryAt[peer] = now + retryAfter
+	c.branchLog(now)
 	receiver, request := c.Partition.Subscribe()
 	if known := c.known(); known.Version != 0 {
 		request.Known = EncodeClaim(known)
 	}
 	request.Seal = c.hostsSeal()
 	if peer.Local() {
-		request.TakesForwarded = true
+		c.Partition.AskToRejoin(request)
 		request.TakesUnverified = !c.Policy.Restored()
 	} else {
 		c.Partition.AddHints(now, request)

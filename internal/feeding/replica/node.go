@@ -53,11 +53,13 @@ func (o Options) Shape() partition.Shape {
 
 // Node is one process's copies and peers.
 type Node struct {
-	options   Options
-	hooks     Hooks
-	memory    feed.Memory
-	models    atomic.Pointer[heldModels]
-	sessions  atomic.Uint64 // the last session number used
+	options  Options
+	hooks    Hooks
+	memory   feed.Memory
+	models   atomic.Pointer[heldModels]
+	sessions atomic.Uint64
+	// branches counts the epochs that the logs of a relay have begun.
+	branches  atomic.Uint64 // the last session number used
 	offer     atomic.Pointer[Offer]
 	reach     atomic.Int32
 	catalog   knownCatalog

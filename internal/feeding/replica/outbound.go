@@ -205,10 +205,10 @@ func (c *Copy) EndOutboundIf(ends func(*Outbound) bool) {
 	}
 }
 
-// endBelowHorizon ends the sessions whose receivers need tombstones that this copy no longer has.
+// endBelowHorizon ends the sessions whose receivers need tombstones, or blocks, that this copy no longer has.
 func (c *Copy) endBelowHorizon() {
 	for _, out := range slices.Clone(c.Outbound) {
-		if out.Sender.BelowHorizon() {
+		if out.Sender.BelowHorizon() || out.Sender.FellOff() {
 			out.end()
 		}
 	}
@@ -304,7 +304,7 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 	if out.Sender == nil {
 		return messages
 	}
-	if out.Sender.MissedATable() {
+	if out.Sender.MissedATable() || out.Sender.FellOff() {
 		out.end()
 		return messages
 	}

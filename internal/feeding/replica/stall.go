@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -58,7 +59,7 @@ func (in *Inbound) noteHeard(now time.Duration, message *wire.Message) {
 	if message.GetStart() == nil && message.GetEnd() == nil {
 		in.Peer.workedAt.Store(int64(now))
 	}
-	if message.GetRows() != nil {
+	if message.GetRows() != nil || message.GetForwarded() != nil && in.Receiver.State() != feed.CaughtUp {
 		in.Peer.gainedAt.Store(int64(now))
 	}
 	if message.GetProgress() != nil {

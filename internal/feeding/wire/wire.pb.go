@@ -1771,7 +1771,9 @@ type Subscribe struct {
 	// The receiver has the first `offset` bytes of this version of a dense layer. It has no data.
 	PartialLayer *Piece `protobuf:"bytes,242,opt,name=partial_layer,json=partialLayer,proto3" json:"partial_layer,omitempty"`
 	// The receiver is a sibling, and may come to import in the sender's place; see replica/succession.go.
-	StandsBy      bool `protobuf:"varint,86,opt,name=stands_by,json=standsBy,proto3" json:"stands_by,omitempty"`
+	StandsBy bool `protobuf:"varint,86,opt,name=stands_by,json=standsBy,proto3" json:"stands_by,omitempty"`
+	// With takes_forwarded: the positions that the receiver holds, as a fanout.Held.
+	Held          []byte `protobuf:"bytes,90,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1923,6 +1925,13 @@ func (x *Subscribe) GetStandsBy() bool {
 		return x.StandsBy
 	}
 	return false
+}
+
+func (x *Subscribe) GetHeld() []byte {
+	if x != nil {
+		return x.Held
+	}
+	return nil
 }
 
 // WantBases asks a sibling for the bases of a region that the receiver has begun to feed.
@@ -3045,7 +3054,12 @@ type Forwarded struct {
 	// Names the run of blocks that the session has forwarded without a break. It is never zero.
 	Run uint64 `protobuf:"varint,2,opt,name=run,proto3" json:"run,omitempty"`
 	// The block's place in its run. It rises, and may skip.
-	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// A receiver that holds any of these positions has no need of the block. It is a fanout.Held, as is the next.
+	Names []byte `protobuf:"bytes,4,opt,name=names,proto3" json:"names,omitempty"`
+	// If set, the receiver holds these positions once it has applied the run up to here.
+	Held          []byte `protobuf:"bytes,5,opt,name=held,proto3" json:"held,omitempty"`
+	WantsReceipt  bool   `protobuf:"varint,6,opt,name=wants_receipt,json=wantsReceipt,proto3" json:"wants_receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3099,6 +3113,27 @@ func (x *Forwarded) GetOffset() uint64 {
 		return x.Offset
 	}
 	return 0
+}
+
+func (x *Forwarded) GetNames() []byte {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *Forwarded) GetHeld() []byte {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *Forwarded) GetWantsReceipt() bool {
+	if x != nil {
+		return x.WantsReceipt
+	}
+	return false
 }
 
 // Receipt says how far the receiver has got in a run of forwarded blocks.
@@ -3362,8 +3397,10 @@ type Progress struct {
 	ClockCheckedAgeMs uint64 `protobuf:"varint,170,opt,name=clock_checked_age_ms,json=clockCheckedAgeMs,proto3" json:"clock_checked_age_ms,omitempty"`
 	// The boot clock that the relay shows may lack a freeze from longer ago than this. Zero is for none.
 	ClockUnbrokenAgeMs uint64 `protobuf:"varint,171,opt,name=clock_unbroken_age_ms,json=clockUnbrokenAgeMs,proto3" json:"clock_unbroken_age_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Inside a site: positions that the receiver now holds, as a fanout.Held, which has its own checksum.
+	Held          []byte `protobuf:"bytes,90,opt,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -3478,6 +3515,13 @@ func (x *Progress) GetClockUnbrokenAgeMs() uint64 {
 		return x.ClockUnbrokenAgeMs
 	}
 	return 0
+}
+
+func (x *Progress) GetHeld() []byte {
+	if x != nil {
+		return x.Held
+	}
+	return nil
 }
 
 // Audited follows the last repair of an audit.
@@ -4225,7 +4269,7 @@ const file_wire_proto_rawDesc = "" +
 	"\ahighest\x18\x03 \x01(\x04R\ahighest\x12\x1c\n" +
 	"\trestamped\x18\x04 \x01(\x04R\trestamped\x12\x18\n" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x18\n" +
-	"\aresumes\x18\x06 \x03(\x06R\aresumes\"\xee\x04\n" +
+	"\aresumes\x18\x06 \x03(\x06R\aresumes\"\x82\x05\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\x04R\x06marked\x12\x16\n" +
@@ -4245,7 +4289,8 @@ const file_wire_proto_rawDesc = "" +
 	"\x04seal\x18\xa3\x01 \x01(\v2\x13.freshet.wire.ClaimR\x04seal\x12)\n" +
 	"\x10takes_unverified\x18A \x01(\bR\x0ftakesUnverified\x129\n" +
 	"\rpartial_layer\x18\xf2\x01 \x01(\v2\x13.freshet.wire.PieceR\fpartialLayer\x12\x1b\n" +
-	"\tstands_by\x18V \x01(\bR\bstandsByJ\x04\b<\x10=J\x04\b=\x10>J\x04\bF\x10G\"#\n" +
+	"\tstands_by\x18V \x01(\bR\bstandsBy\x12\x12\n" +
+	"\x04held\x18Z \x01(\fR\x04heldJ\x04\b<\x10=J\x04\b=\x10>J\x04\bF\x10G\"#\n" +
 	"\tWantBases\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\"I\n" +
 	"\x05Bases\x12\x16\n" +
@@ -4322,11 +4367,14 @@ const file_wire_proto_rawDesc = "" +
 	"\ftable_number\x18\x05 \x01(\rR\vtableNumber\x12#\n" +
 	"\rseconds_ahead\x18\x06 \x01(\x12R\fsecondsAhead\x12\x16\n" +
 	"\x06recent\x18U \x01(\x04R\x06recent\x12\x18\n" +
-	"\aundoing\x18\a \x01(\bR\aundoing\"]\n" +
+	"\aundoing\x18\a \x01(\bR\aundoing\"\xac\x01\n" +
 	"\tForwarded\x12&\n" +
 	"\x04rows\x18\x01 \x01(\v2\x12.freshet.wire.RowsR\x04rows\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x04R\x03run\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\"M\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x14\n" +
+	"\x05names\x18\x04 \x01(\fR\x05names\x12\x12\n" +
+	"\x04held\x18\x05 \x01(\fR\x04held\x12#\n" +
+	"\rwants_receipt\x18\x06 \x01(\bR\fwantsReceipt\"M\n" +
 	"\aReceipt\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x16\n" +
@@ -4344,7 +4392,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12'\n" +
 	"\x0fsender_frontier\x18\x03 \x01(\x04R\x0esenderFrontier\x12\x1a\n" +
-	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xa9\x03\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xbd\x03\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
 	"\aadvance\x18\x02 \x01(\x04R\aadvance\x12\x16\n" +
@@ -4360,7 +4408,8 @@ const file_wire_proto_rawDesc = "" +
 	"\bchecksum\x18\x0f \x01(\aR\bchecksum\x12,\n" +
 	"\x06doubts\x18\xa0\x01 \x03(\v2\x13.freshet.wire.ClaimR\x06doubts\x120\n" +
 	"\x14clock_checked_age_ms\x18\xaa\x01 \x01(\x04R\x11clockCheckedAgeMs\x122\n" +
-	"\x15clock_unbroken_age_ms\x18\xab\x01 \x01(\x04R\x12clockUnbrokenAgeMsJ\x04\bF\x10GJ\x04\bG\x10H\"\t\n" +
+	"\x15clock_unbroken_age_ms\x18\xab\x01 \x01(\x04R\x12clockUnbrokenAgeMs\x12\x12\n" +
+	"\x04held\x18Z \x01(\fR\x04heldJ\x04\bF\x10GJ\x04\bG\x10H\"\t\n" +
 	"\aAudited\"\b\n" +
 	"\x06Verify\"O\n" +
 	"\bVerified\x12\x1a\n" +

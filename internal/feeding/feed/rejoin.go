@@ -1,0 +1,87 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/fanout"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// Inside a site, a receiver that holds a position in its sender's log needs no comparison of its rows. Its session
+// rejoins the log there, whichever relay gave it the position. Package fanout has the rule. This file has what it leaves to us:
+//
+//   - Every change of a row is in the log, or is noted as a gap. Like the redo log, it is held to Partition.Changed,
+//     so a change that was made in a way that nobody thought of costs a comparison, and cannot leave a hole.
+//   - Dense layers are compared as in any session, and deletes below the sender's horizon rule out rejoining.
+//   - A receiver that cannot decode a block gives up its positions, so it does not come back to the same block.
+
+// BranchLog makes the partition a relay's, whose log others can rejoin, and begins a new epoch of it.
+// Call it before each subscription, with a seed that is never used again.
+func (p *Partition) BranchLog(seed uint64) {
+	p.log.keeps = true
+	p.log.Branch(seed)
+}
+
+// AskToRejoin adds the copy's positions to a request from Subscribe, and has it take forwarded blocks.
+func (p *Partition) AskToRejoin(request *wire.Subscribe) {
+	request.TakesForwarded, request.Held = true, p.log.Held()
+}
+
+// noteGap must precede each use of the copy's own position.
+func (p *Partition) noteGap() {
+	if p.log.changed != p.Changed {
+		p.log.changed = p.Changed
+		p.log.Gap()
+	}
+}
+
+// Rejoined reports whether the session began at a position, and so has compared only dense layers.
+func (s *Sender) Rejoined() bool { return s.rejoined }
+
+// rejoin has a new session forward from the receiver's position, if the log has all that it lacks.
+func (s *Sender) rejoin(now time.Duration, request *wire.Subscribe) bool {
+	p := s.feed.partition
+	if !s.feed.eager || !request.TakesForwarded {
+		return false
+	}
+	s.theirs = request.Held
+	p.noteGap()
+	place, found := p.log.Resume(s.theirs)
+	if !found || row.Version(request.Frontier) < p.Rows.Horizon {
+		return false
+	}
+	s.rejoined = true
+	s.opening.todo = slices.DeleteFunc(s.opening.todo, func(whole stretch) bool { return !whole.table.ID().Dense() })
+	s.forwardFrom(now, place)
+	return true
+}
+
+// lacksOnlyBlocks reports whether the receiver has been sent all of this copy's rows, but for dense layers and the rest of the log.
+func (s *Sender) lacksOnlyBlocks() bool {
+	f := s.feed
+	knowsAll := (s.rejoined || !s.Comparing()) && !f.damaged() && !s.BelowHorizon()
+	// No feed is told of the rows that an override restamps.
+	sentAll := len(s.outbox)+len(s.bases) == 0 && !f.hasPendingRows() && f.partition.Rows.Frontier >= f.partition.restampedTo
+	return s.Forwarding() && knowsAll && sentAll
+}
+
+// heldByReceiver returns this copy's positions if the receiver lacks none of its rows, and otherwise none.
+// That is how a receiver learns of them while no blocks flow to it, as an importer does from its sibling.
+func (s *Sender) heldByReceiver() fanout.Held {
+	p := s.feed.partition
+	if !s.lacksOnlyBlocks() || s.cursor.Unacknowledged < p.log.End() {
+		return nil
+	}
+	p.noteGap()
+	return p.log.Held()
+}
+
+// hold takes the sender's word that this copy holds some positions. Below the sender's
+// horizon it does not: another sender could still bring back a row whose delete left no tombstone.
+func (r *Receiver) hold(positions fanout.Held) {
+	if r.partition.Rows.Frontier >= r.horizon {
+		r.partition.log.Hold(positions)
+	}
+}

@@ -1,0 +1,16 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// branchLog begins a new epoch of a relay's log; see package fanout. The time is in its seed
+// because a machine whose memory was rolled back has the same incarnation and session numbers as its lost future.
+func (c *Copy) branchLog(now time.Duration) {
+	if self := c.Options.Self; self.Role == Relay {
+		c.Partition.BranchLog(xxh3.Hash(fmt.Appendln(nil, self.Name, self.Incarnation, c.ID, c.Node.branches.Add(1), int64(now))))
+	}
+}
