@@ -29,6 +29,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Files where users keep them](files-where-users-keep-them.md)
 - [The rebuilt region against its targets](the-region-against-its-targets.md)
 - [Every session begins by comparing](sessions-begin-by-comparing.md)
+- [A host is a position in its relay's log](a-position-in-the-relays-log.md)
 - [Marks travel apart from the frontier](proof-of-freshness.md)
 - [Dropping tombstones without bringing rows back](deletes.md)
 - [A checksum for each row, and a ceiling for each copy](flipped-bits.md)

@@ -34,6 +34,7 @@
 //
 // Inside a site, a receiver that has caught up is sent the coded blocks that its sender receives,
 // and its Feed records nothing (forward.go). One that is behind is sent them too, after the bases that it lacks (bases.go).
+// One that comes back with a position in its sender's log goes on from there, and compares only dense layers (rejoin.go).
 //
 // An origin codes a block once for all the regions that have caught up, and their Feeds record nothing either (shared.go).
 //
