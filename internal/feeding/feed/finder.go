@@ -11,18 +11,31 @@ import (
 // finder gives a decoder its bases, and remembers where they were, so that
 // each row of a block is searched for only once.
 type finder struct {
+	rows  *rowset.Set
 	table *rowset.Table
+	// covered is a version up to which the copy takes no more rows.
+	covered row.Version
 	// bases holds the slots of the bases that were found, in order. They are good until the table is next written.
 	bases  []store.Slot
 	writes uint64
-	// slots and keys are working memory.
-	slots []store.Slot
-	keys  []row.Key
+	// slots, others and keys are working memory.
+	slots, others []store.Slot
+	keys          []row.Key
 }
 
 // reset begins a block.
-func (f *finder) reset(table *rowset.Table) {
-	f.table, f.bases, f.writes = table, f.bases[:0], table.Writes()
+func (f *finder) reset(rows *rowset.Set, table *rowset.Table, frontier row.Version) {
+	f.rows, f.table, f.bases, f.writes = rows, table, f.bases[:0], table.Writes()
+	f.covered = max(frontier, rows.DroppedAt(table))
+}
+
+// Ignores reports whether merging a row would change nothing.
+func (f *finder) Ignores(key row.Key, version row.Version) bool {
+	if version <= f.covered {
+		return true
+	}
+	slot, present := f.table.Find(key)
+	return present && f.rows.Read(f.table, slot).Version >= version
 }
 
 // Find implements coding.Bases.
@@ -40,6 +53,7 @@ func (f *finder) Find(rows []row.Row, firsts, lasts []row.Key) bool {
 		}
 		slots[i] = f.firstLive(firsts[i], lasts[i])
 		if slots[i] == store.NoSlot {
+			f.bases = f.bases[:start]
 			return false
 		}
 		rows[i] = f.table.Row(slots[i])
@@ -58,19 +72,25 @@ func (f *finder) firstLive(first, last row.Key) store.Slot {
 
 // slotsOf returns the likely slot of each row.
 func (f *finder) slotsOf(table *rowset.Table, rows []row.Row) []store.Slot {
-	// A block begins with the rows that have bases. Only the rest need a search.
-	known := 0
+	var bases []store.Slot
 	if table == f.table && table.Writes() == f.writes {
-		for known < min(len(rows), len(f.bases)) && table.Holds(f.bases[known], rows[known].Key) {
-			known++
+		bases = f.bases
+	}
+	// The bases were found in the order of their rows. Only the other rows need a search.
+	f.slots, f.keys = f.slots[:0], f.keys[:0]
+	for i := range rows {
+		if len(bases) > 0 && table.Holds(bases[0], rows[i].Key) {
+			f.slots, bases = append(f.slots, bases[0]), bases[1:]
+		} else {
+			f.slots, f.keys = append(f.slots, store.NoSlot), append(f.keys, rows[i].Key)
 		}
 	}
-	f.keys = f.keys[:0]
-	for _, r := range rows[known:] {
-		f.keys = append(f.keys, r.Key)
+	f.others = slices.Grow(f.others[:0], len(f.keys))[:len(f.keys)]
+	table.Locate(f.others, f.keys)
+	for i, others := 0, f.others; len(others) > 0; i++ {
+		if f.slots[i] == store.NoSlot {
+			f.slots[i], others = others[0], others[1:]
+		}
 	}
-	f.slots = append(f.slots[:0], f.bases[:known]...)
-	f.slots = slices.Grow(f.slots, len(f.keys))[:len(rows)]
-	table.Locate(f.slots[known:], f.keys)
 	return f.slots
 }

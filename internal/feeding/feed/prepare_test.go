@@ -64,8 +64,8 @@ func TestABlockDecodedAheadIsNotDecodedAgain(t *testing.T) {
 	block := &wire.Rows{Table: uint64(deltaTable), Block: new(coding.Encoder).Append(nil, deltaTable, []coding.Change{change})}
 	context := receiver.Prepare(Context{Decoder: new(coding.Decoder)}, &wire.Message{Body: &wire.Message_Rows{Rows: block}})
 	block.Block[0]++ // a second decoding would fail the checksum
-	if rows, err := receiver.decode(context, table, block); err != nil || len(rows) != 1 {
-		t.Errorf("got %d rows and %v", len(rows), err)
+	if rows, err := receiver.decode(context, table, block); err != nil || len(rows.rows) != 1 {
+		t.Errorf("got %d rows and %v", len(rows.rows), err)
 	}
 }
 

@@ -39,7 +39,7 @@ func (r *Receiver) applyForwarded(context Context, forwarded *wire.Forwarded) er
 		r.receipts.failed, r.receipts.due = true, true
 		return nil
 	}
-	r.apply(context, table, rows, context.Decoder.Sums(), nil, forwarded.Rows)
+	r.apply(context, table, rows, nil, forwarded.Rows)
 	r.receipts.applied = forwarded.Offset + 1
 	r.receipts.unacknowledged += len(forwarded.Rows.Block)
 	if r.receipts.unacknowledged >= receiptBytes {

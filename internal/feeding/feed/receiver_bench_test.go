@@ -28,17 +28,24 @@ func BenchmarkReceive(b *testing.B) {
 		step      float64
 		blockRows int
 		withBases bool
+		// local has a relay turn each block into its local form first, and times only the host. relay times only that relay.
+		local, relay bool
 	}{
-		{"exact", 0, 0.0025, 50, true},
-		{"exact-large-blocks", 0, 0.0025, 500, true},
-		{"rounded", 0x1p-10, 0.0005, 150, true},
-		{"raw", 0, 0.0025, 60, false},
+		{name: "exact", step: 0.0025, blockRows: 50, withBases: true},
+		{name: "exact-large-blocks", step: 0.0025, blockRows: 500, withBases: true},
+		{name: "rounded", grid: 0x1p-10, step: 0.0005, blockRows: 150, withBases: true},
+		{name: "rounded-relay", grid: 0x1p-10, step: 0.0005, blockRows: 150, withBases: true, relay: true},
+		{name: "rounded-local", grid: 0x1p-10, step: 0.0005, blockRows: 150, withBases: true, local: true},
+		{name: "raw", step: 0.0025, blockRows: 60},
 	} {
 		b.Run(each.name, func(b *testing.B) {
 			h := newBenchHost(b, each.grid, each.step)
-			table := h.partition.Rows.Table(deltaTable)
-			for _, change := range h.firstLoad() {
-				h.partition.Merge(table, change.Row, Arrival{})
+			h.context.Local = !each.relay
+			h.load()
+			var relay *benchHost
+			if each.local {
+				relay = newBenchHost(b, each.grid, each.step)
+				relay.load()
 			}
 			const roundRows = 300_000 // so many that encoding leaves little of the table in the cache
 			bytes := 0
@@ -47,6 +54,10 @@ func BenchmarkReceive(b *testing.B) {
 				var blocks []*wire.Message
 				for range roundRows / each.blockRows {
 					block := h.encode(h.train(each.blockRows, each.withBases))
+					if relay != nil {
+						relay.receive(b, block)
+						block.Body = &wire.Message_Rows{Rows: relay.receiver.toPassOn(relay.context, block.GetRows())}
+					}
 					blocks, bytes = append(blocks, block), bytes+len(block.GetRows().Block)
 				}
 				b.StartTimer()
@@ -132,6 +143,13 @@ func (h *benchHost) firstLoad() []coding.Change {
 	return changes
 }
 
+func (h *benchHost) load() {
+	table := h.partition.Rows.Table(deltaTable)
+	for _, change := range h.firstLoad() {
+		h.partition.Merge(table, change.Row, Arrival{})
+	}
+}
+
 // train changes the next few ids, whose keys are scattered over the table.
 func (h *benchHost) train(rows int, withBases bool) []coding.Change {
 	table := h.partition.Rows.Table(deltaTable)
@@ -153,7 +171,7 @@ func (h *benchHost) train(rows int, withBases bool) []coding.Change {
 
 func (h *benchHost) encode(changes []coding.Change) *wire.Message {
 	block := h.encoder.Append(nil, deltaTable, changes)
-	return &wire.Message{Body: &wire.Message_Rows{Rows: &wire.Rows{Table: uint64(deltaTable), Block: block}}}
+	return &wire.Message{Body: &wire.Message_Rows{Rows: &wire.Rows{Table: uint64(deltaTable), Block: block, UpperSum: h.encoder.UpperSum()}}}
 }
 
 func (h *benchHost) receive(b *testing.B, messages ...*wire.Message) {

@@ -97,29 +97,21 @@ func (p *Partition) gathers(changed int64) bool {
 }
 
 // gatherRedo follows the merge and the check of rows that added so much to Changed. block is what they were decoded from, or nil for a dense layer.
-func (p *Partition) gatherRedo(table *rowset.Table, rows []row.Row, sums []row.Sum, block *wire.Rows, changed int64) {
+func (p *Partition) gatherRedo(table *rowset.Table, arrived arrivedRows, block *wire.Rows, changed int64) {
 	if !p.gathers(changed) {
 		return
 	}
 	if table.ID().Dense() || p.Rows.Damaged() { // each row then keeps the checksum that it came with, which a damaged one fails
-		for i, r := range rows {
-			p.redo.add(p.rowStep(table, r, sumAt(sums, i)), 0)
+		for i, r := range arrived.rows {
+			p.redo.add(p.rowStep(table, r, arrived.sum(table, i)), 0)
 		}
 		p.redo.changed += changed
 		return
 	}
 	if p.redo.plain != nil {
-		block = p.redo.plain.encode(table.ID(), rows)
+		block = p.redo.plain.encode(table.ID(), arrived.rows)
 	}
 	p.redo.add(&wire.RedoStep{Frontier: uint64(p.Rows.Frontier), Change: &wire.RedoStep_Rows{Rows: block}}, changed)
-}
-
-// sumAt returns zero for rows that came without checksums.
-func sumAt(sums []row.Sum, i int) row.Sum {
-	if i < len(sums) {
-		return sums[i]
-	}
-	return 0
 }
 
 // gatherRow is gatherRedo for a row that was merged by itself.

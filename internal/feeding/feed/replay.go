@@ -74,15 +74,15 @@ func (r *Receiver) replay(step *wire.RedoStep, decoder *coding.Decoder) error {
 	if err != nil {
 		return err
 	}
-	rows, err := r.decode(Context{Decoder: decoder}, table, step.GetRows())
+	arrived, err := r.decode(Context{Decoder: decoder, Local: true, replayedFrontier: row.Version(step.Frontier)}, table, step.GetRows())
 	if err != nil {
 		return err
 	}
 	ceiling := p.Rows.Ceiling()
-	for i, slot := range r.finder.slotsOf(table, rows) {
-		p.replayRow(table, slot, rows[i], row.Version(step.Frontier))
+	for i, slot := range r.finder.slotsOf(table, arrived.rows) {
+		p.replayRow(table, slot, arrived.rows[i], row.Version(step.Frontier))
 	}
-	p.Rows.CheckArrived(table, rows, decoder.Sums(), ceiling)
+	arrived.check(p, table, ceiling)
 	return nil
 }
 

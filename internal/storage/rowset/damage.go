@@ -70,9 +70,18 @@ func (s *Set) check(table *Table, slot store.Slot, version row.Version) {
 // write lock is released. If one fails, the set is Damaged, and that row is among those to be discarded. Its version
 // does not count towards the ceiling either, which was at ceilingBefore: senders would take the set to be ahead of the origin.
 func (s *Set) CheckArrived(table *Table, rows []row.Row, sums []row.Sum, ceilingBefore row.Version) {
+	s.checkArrived(table, rows, ceilingBefore, func(i int) bool { return sums[i] == 0 || sums[i] == rows[i].Sum(table.ID()) })
+}
+
+// CheckStaged is CheckArrived for the rows that were sealed in staged.
+func (s *Set) CheckStaged(table *Table, rows []row.Row, staged *store.Staged, ceilingBefore row.Version) {
+	s.checkArrived(table, rows, ceilingBefore, func(i int) bool { return staged.Holds(i, &rows[i]) })
+}
+
+func (s *Set) checkArrived(table *Table, rows []row.Row, ceilingBefore row.Version, passes func(i int) bool) {
 	ceiling, failed := ceilingBefore, false
-	for i, sum := range sums {
-		if sum == 0 || sum == rows[i].Sum(table.ID()) {
+	for i := range rows {
+		if passes(i) {
 			ceiling = max(ceiling, rows[i].Version)
 			continue
 		}

@@ -142,10 +142,15 @@ func (t *Table) Set(slot Slot, version row.Version, value []byte) {
 		panic(fmt.Sprintf("store: a value of %d bytes in table %v", len(value), t.id))
 	}
 	binary.LittleEndian.PutUint64(record[versionOffset:], uint64(version))
-	t.setLive(slot, value != nil)
+	t.noteSet(slot, version, value != nil)
+	binary.LittleEndian.PutUint32(record[len(record)-checksumBytes:], t.checksum(slot, record))
+}
+
+// noteSet brings all that is kept beside the records up to date with one of them.
+func (t *Table) noteSet(slot Slot, version row.Version, live bool) {
+	t.setLive(slot, live)
 	t.writes++
 	t.newest = max(t.newest, version)
-	binary.LittleEndian.PutUint32(record[len(record)-checksumBytes:], t.checksum(slot, record))
 }
 
 // Row returns the row in a slot. The value of a fixed-width row is the store's

@@ -1,0 +1,255 @@
+package coding
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/larkfeed/freshet/internal/feeding/coding/planes"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// A block has a second form, for use inside a site, where bytes are cheap and many nodes decode the same block.
+// The node that decodes a link's block makes it on the way. It has the same rows, in the same order, and needs the same bases.
+//
+//	| each row's planes, raw value or nothing | each row's head | trailer |
+//
+//	head:     | key: 8 | row.Sum: 8 | kind or planes: 1 | unit: 1 | version less the oldest: n |
+//	trailer:  | the oldest version: 8 | rows: 4 | n: 1 | checksum: 8 | zero: 1 |
+//
+// A stack of bits never ends in a zero, so the last byte tells the forms apart. Relays keep both in their folders.
+//
+// Each decoded row is held to its own sum, and the checksum covers the heads and the trailer. So a receiver
+// can skip a row that it has no use for, even if it lacks the base. See journal/a-row-in-one-pass.md for what that costs.
+
+const (
+	headSum, headKind, headUnit, headVersion = 8, 16, 17, 18
+
+	trailerRows, trailerVersionBytes, trailerChecksum, trailerBytes = 8, 12, 13, 22
+)
+
+// A head's kind is a number of planes, or one of these.
+const (
+	localUnchanged = 0
+	localRaw       = planes.Most + 1
+	localDeleted   = planes.Most + 2
+)
+
+// mostLocalBytes bounds the local form of so many rows. A block that would be longer keeps the link's code.
+//
+// It allows 104 bytes for a row of 256. A relay that sends 960,000 such rows a second to 19 hosts then stays under 16 Gbit/s.
+func mostLocalBytes(t row.Table, rows int) int { return rows * (t.Width()*3/8 + 8) }
+
+func isLocal(block []byte) bool { return block[len(block)-1] == 0 }
+
+// localWriter makes the local form of the block that is being decoded.
+type localWriter struct {
+	coder planes.Coder
+	// room is the most bytes that the block may take, or zero if it is not to be made.
+	room  int
+	block []byte
+	// forms has each row's kind in the place of its planes.
+	forms []planes.Form
+	// The rows' versions lie from oldest to newest.
+	oldest, newest row.Version
+	// heads is where those begin in the block.
+	heads int
+	checksum
+}
+
+// begin starts on a link's block of so many bytes and rows, unless its local form would hardly be within the bound.
+func (w *localWriter) begin(t row.Table, linkBytes, rows int) {
+	if room := mostLocalBytes(t, rows); planes.Codes(t) && linkBytes < room {
+		w.room, w.block, w.forms = room, w.block[:0], w.forms[:0]
+		w.oldest, w.newest = math.MaxUint64, 0
+	}
+}
+
+// addValue takes the next row's value, of a kind of the link's code.
+func (w *localWriter) addValue(t row.Table, kind uint64, version row.Version, base, value []byte) {
+	if w.room == 0 {
+		return
+	}
+	var form planes.Form
+	var coded bool
+	if kind == fromBase {
+		w.block, form, coded = w.coder.Append(w.block, t, base, value)
+	}
+	switch {
+	case coded:
+	case kind == unchanged:
+		form.Planes = localUnchanged
+	case kind == deleted:
+		form.Planes = localDeleted
+	default:
+		w.block, form.Planes = append(w.block, value...), localRaw
+	}
+	w.forms, w.heads = append(w.forms, form), len(w.block)
+	w.oldest, w.newest = min(w.oldest, version), max(w.newest, version)
+	if len(w.block) > w.room {
+		w.room = 0
+	}
+}
+
+func (w *localWriter) versionBytes() int { return (bits.Len64(uint64(w.newest-w.oldest)) + 7) / 8 }
+
+// addHead takes the i'th row, once all values have been added.
+func (w *localWriter) addHead(t row.Table, i int, key row.Key, version row.Version, valueHash uint64) {
+	if w.room == 0 {
+		return
+	}
+	block := binary.LittleEndian.AppendUint64(w.block, uint64(key))
+	block = binary.LittleEndian.AppendUint64(block, uint64(row.SumOf(t, key, valueHash).At(version)))
+	block = append(block, w.forms[i].Planes, w.forms[i].Unit)
+	w.block = binary.LittleEndian.AppendUint64(block, uint64(version-w.oldest))[:len(block)+w.versionBytes()]
+}
+
+// finish adds the trailer.
+func (w *localWriter) finish(t row.Table, rows []row.Row) {
+	if w.room == 0 {
+		return
+	}
+	block := binary.LittleEndian.AppendUint64(w.block, uint64(w.oldest))
+	block = binary.LittleEndian.AppendUint32(block, uint32(len(w.forms)))
+	block = append(block, byte(w.versionBytes()))
+	w.checksum = checksum(xxh3.Hash(block[w.heads:]))
+	w.block = append(binary.LittleEndian.AppendUint64(block, uint64(w.checksum)), 0)
+	if len(w.block) > w.room || !names(w.block, t, rows) {
+		w.room = 0
+	}
+}
+
+// names reports whether a block has the keys and versions of some rows. A bit of one
+// that flipped before the checksum was made could have a receiver skip a row that it needs.
+func names(block []byte, t row.Table, rows []row.Row) bool {
+	b, ok := cutLocal(block, t)
+	if !ok || b.rows != len(rows) {
+		return false
+	}
+	for i := range rows {
+		if key, version := b.name(b.head(i)); key != rows[i].Key || version != rows[i].Version {
+			return false
+		}
+	}
+	return true
+}
+
+// LocalForm returns a new copy of the last block in its local form, and its UpperSum. The block must have passed, with MakeLocal set.
+// It returns nil if the block is in that form already, or should keep the link's code.
+func (d *Decoder) LocalForm() (block []byte, upperSum uint32) {
+	if d.local.room == 0 {
+		return nil, 0
+	}
+	return slices.Clone(d.local.block), d.local.UpperSum()
+}
+
+// localBlock is a block in the local form, cut into its parts.
+type localBlock struct {
+	values []byte
+	// heads runs on into the trailer, so that the last version too can be read as 8 bytes.
+	heads           []byte
+	rows, headBytes int
+	oldest          row.Version
+	versionMask     uint64
+}
+
+func cutLocal(block []byte, t row.Table) (_ localBlock, ok bool) {
+	if len(block) < trailerBytes || !planes.Codes(t) {
+		return localBlock{}, false
+	}
+	trailer := block[len(block)-trailerBytes:]
+	rows, versionBytes := uint64(binary.LittleEndian.Uint32(trailer[trailerRows:])), int(trailer[trailerVersionBytes])
+	split := len(block) - trailerBytes - int(rows)*(headVersion+versionBytes)
+	if rows > uint64(MaxRows(t)) || versionBytes > 8 || split < 0 {
+		return localBlock{}, false
+	}
+	return localBlock{
+		values: block[:split], heads: block[split:], rows: int(rows), headBytes: headVersion + versionBytes,
+		oldest: row.Version(binary.LittleEndian.Uint64(trailer)), versionMask: 1<<(8*versionBytes) - 1,
+	}, true
+}
+
+func (b *localBlock) head(i int) []byte { return b.heads[i*b.headBytes:][:headVersion+8] }
+
+func (b *localBlock) name(head []byte) (row.Key, row.Version) {
+	return row.Key(binary.LittleEndian.Uint64(head)), b.oldest + row.Version(binary.LittleEndian.Uint64(head[headVersion:])&b.versionMask)
+}
+
+// decodeLocal is Decode for a block in the local form.
+func (d *Decoder) decodeLocal(block []byte, t row.Table, bases Bases) ([]row.Row, error) {
+	b, ok := cutLocal(block, t)
+	if !ok {
+		return nil, ErrMalformed
+	}
+	d.findLocalBases(&b, bases)
+	d.rows = slices.Grow(d.rows[:0], b.rows)[:b.rows]
+	d.staged.Reset(t, b.rows)
+	used := 0 // of the bases
+	for i := range d.rows {
+		head := b.head(i)
+		form := planes.Form{Planes: head[headKind], Unit: head[headUnit]}
+		var base []byte
+		if form.Planes <= planes.Most {
+			prefetchAhead(d.others, used)
+			base, used = d.others[used].Value, used+1
+		}
+		if b.values, ok = d.takeLocalValue(d.staged.Value(i), t, base, form, b.values); !ok {
+			return nil, ErrMalformed
+		}
+		key, version := b.name(head)
+		d.rows[i] = d.staged.Seal(i, key, version, form.Planes != localDeleted)
+		if uint64(d.rows[i].Sum(t)) == binary.LittleEndian.Uint64(head[headSum:]) {
+			continue
+		}
+		if d.Ignores == nil || !d.Ignores(b.name(head)) {
+			return nil, ErrBase
+		}
+		d.rows[i] = d.staged.Seal(i, key, 0, false)
+	}
+	// This comes last, so that it covers the heads as they were read.
+	checked := len(b.heads) - trailerBytes + trailerChecksum
+	d.checksum = checksum(xxh3.Hash(b.heads[:checked]))
+	if uint64(d.checksum) != binary.LittleEndian.Uint64(b.heads[checked:]) || len(b.values) > 0 {
+		return nil, ErrMalformed
+	}
+	return d.rows, nil
+}
+
+// findLocalBases sets d.others to the bases of the rows that need one, in order. One that is missing has no value.
+func (d *Decoder) findLocalBases(b *localBlock, bases Bases) {
+	keys := d.firstKeys[:0]
+	for i := range b.rows {
+		if head := b.head(i); head[headKind] <= planes.Most {
+			keys = append(keys, row.Key(binary.LittleEndian.Uint64(head)))
+		}
+	}
+	d.firstKeys, d.others = keys, slices.Grow(d.others[:0], len(keys))[:len(keys)]
+	if bases.Find(d.others, keys, keys) {
+		return
+	}
+	for i := range keys {
+		if !bases.Find(d.others[i:i+1], keys[i:i+1], keys[i:i+1]) {
+			d.others[i].Value = nil
+		}
+	}
+}
+
+// takeLocalValue fills value from the start of coded, and returns the rest. Without the base that it needs, it leaves value as it was.
+func (d *Decoder) takeLocalValue(value []byte, t row.Table, base []byte, form planes.Form, coded []byte) (rest []byte, ok bool) {
+	switch {
+	case form.Valid() && form.Bytes(t) <= len(coded):
+		if len(base) == len(value) {
+			d.local.coder.Decode(value, t, base, form, coded)
+		}
+		return coded[form.Bytes(t):], true
+	case form.Planes == localUnchanged:
+		copy(value, base)
+		return coded, true
+	case form.Planes == localRaw && len(value) <= len(coded):
+		return coded[copy(value, coded):], true
+	}
+	return coded, form.Planes == localDeleted
+}

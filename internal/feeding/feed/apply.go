@@ -1,0 +1,103 @@
+package feed
+
+import (
+	"github.com/larkfeed/freshet/internal/feeding/coding"
+	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/prefetch"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
+	"github.com/larkfeed/freshet/internal/storage/store"
+)
+
+// arrivedRows is the rows of one message, with the checksums that they are held to once they are stored.
+type arrivedRows struct {
+	rows []row.Row
+	// A block's rows are staged, and so have the checksums that the store will keep. Any others have sums.
+	staged *store.Staged
+	sums   []row.Sum
+}
+
+// sum returns a checksum for a row that is to travel by itself. A row that has been damaged fails it.
+func (a *arrivedRows) sum(table *rowset.Table, i int) row.Sum {
+	if a.staged == nil {
+		return a.sums[i]
+	}
+	sum := a.rows[i].Sum(table.ID())
+	if !a.staged.Holds(i, &a.rows[i]) {
+		return ^sum
+	}
+	return sum
+}
+
+// store writes a row to its slot.
+func (a *arrivedRows) store(p *Partition, table *rowset.Table, slot store.Slot, i int) {
+	if a.staged == nil {
+		p.set(table, slot, a.rows[i])
+		return
+	}
+	table.SetStaged(slot, a.staged, i)
+	p.noteSet(&a.rows[i])
+}
+
+// check must follow the storing of the rows, before the write lock is released.
+func (a *arrivedRows) check(p *Partition, table *rowset.Table, ceilingBefore row.Version) {
+	if a.staged == nil {
+		p.Rows.CheckArrived(table, a.rows, a.sums, ceilingBefore)
+	} else {
+		p.Rows.CheckStaged(table, a.rows, a.staged, ceilingBefore)
+	}
+}
+
+// apply merges rows, and holds them to their checksums. block is what they were decoded from, if it may be forwarded.
+func (r *Receiver) apply(context Context, table *rowset.Table, arrived arrivedRows, repair *wire.Repair, block *wire.Rows) {
+	p, rows := r.partition, arrived.rows
+	ceiling := p.Rows.Ceiling()
+	// Merging hides history: a row's first change since our frontier may be that old.
+	arrival := Arrival{Now: context.Now, Born: p.Timeline.AsOf(p.Rows.Frontier), From: context.Back}
+	if block.GetUndoing() {
+		arrival.Importance = priority.Undoing
+	}
+	arrival.block = p.beginLogging(table, r.toPassOn(context, block), len(rows), context.Back)
+	slots, changed := r.finder.slotsOf(table, rows), p.Changed
+	var recoded []coding.Change
+	if block != nil {
+		recoded = p.setBasesAside(context.Now, table, rows, slots, context.Back)
+	}
+	// Decoding has just read the rows that were bases. If all were, and no feed keeps state by row, nothing is left to fetch.
+	cached := len(r.finder.bases) == len(rows) && p.onlyLogs(&arrival)
+	for i := range rows {
+		if i%prefetch.Batch == 0 && !cached {
+			p.prefetchMerges(table, slots[i:min(i+prefetch.Batch, len(rows))])
+		}
+		before := p.Changed
+		if slot, isNew := p.admit(table, slots[i], &rows[i], &arrival); isNew {
+			arrived.store(p, table, slot, i)
+		}
+		if repair != nil {
+			sum := arrived.sum(table, i)
+			p.gatherRow(table, rows[i], sum, p.Changed-before)
+			p.repair(table, rows[i], sum, row.Version(repair.SenderFrontier), r.audited)
+		}
+	}
+	for i := range recoded {
+		p.Rows.CheckLeaving(table, recoded[i].Row)
+	}
+	p.finishLogging(context.Now, arrival.block, len(rows))
+	arrived.check(p, table, ceiling)
+	if repair == nil {
+		p.gatherRedo(table, arrived, block, p.Changed-changed)
+	}
+}
+
+// toPassOn returns the block that has just been decoded, if any, in the form in which the rest of the site is to get it.
+func (r *Receiver) toPassOn(context Context, block *wire.Rows) *wire.Rows {
+	if block == nil {
+		return nil
+	}
+	local, upperSum := context.Decoder.LocalForm()
+	if local == nil {
+		return block
+	}
+	return &wire.Rows{Table: block.Table, Block: local, UpperSum: upperSum, Undoing: block.Undoing}
+}

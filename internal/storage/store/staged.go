@@ -1,0 +1,92 @@
+package store
+
+import (
+	"encoding/binary"
+	"slices"
+	"unsafe"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// Staged is a batch of rows that are made ready for a table of fixed width without touching it. Each is built in place
+// as the record that the table will hold, and given that record's checksum. So the row is under one checksum from then on,
+// and storing it is one copy. The zero value is ready for Reset.
+type Staged struct {
+	// records has each row's key, version and value, end to end.
+	records []byte
+	stride  int
+	// live is false for a tombstone.
+	live []bool
+	sums []uint32
+}
+
+// Reset makes room for so many rows, each of which must then be sealed. It ends the life of all earlier ones.
+func (s *Staged) Reset(table row.Table, rows int) {
+	s.stride = valueOffset + table.Width()
+	s.records = slices.Grow(s.records[:0], rows*s.stride)[:rows*s.stride]
+	s.live = slices.Grow(s.live[:0], rows)[:rows]
+	s.sums = slices.Grow(s.sums[:0], rows)[:rows]
+}
+
+func (s *Staged) record(i int) []byte { return s.records[i*s.stride:][:s.stride:s.stride] }
+
+// Value returns the room for a row's value.
+func (s *Staged) Value(i int) []byte { return s.record(i)[valueOffset:] }
+
+// Seal finishes a row whose Value has been filled, or a tombstone if it is not live. It returns the row, which aliases s.
+func (s *Staged) Seal(i int, key row.Key, version row.Version, live bool) row.Row {
+	record, sealed := s.record(i), row.Row{Key: key, Version: version}
+	binary.LittleEndian.PutUint64(record, uint64(key))
+	binary.LittleEndian.PutUint64(record[versionOffset:], uint64(version))
+	s.live[i] = live
+	if live {
+		sealed.Value = record[valueOffset:]
+	}
+	s.sums[i] = s.checksum(i, record)
+	return sealed
+}
+
+// checksum is what Table.checksum will be once the row is stored.
+func (s *Staged) checksum(i int, record []byte) uint32 {
+	if !s.live[i] {
+		return RecordSum(record[:valueOffset])
+	}
+	return RecordSum(record)
+}
+
+// Holds reports whether r is the row that Seal returned, and no bit of it or its record has flipped since.
+func (s *Staged) Holds(i int, r *row.Row) bool {
+	record := s.record(i)
+	var value *byte
+	if s.live[i] {
+		value = &record[valueOffset]
+	}
+	return binary.LittleEndian.Uint64(record) == uint64(r.Key) && binary.LittleEndian.Uint64(record[versionOffset:]) == uint64(r.Version) &&
+		unsafe.SliceData(r.Value) == value && s.sums[i] == s.checksum(i, record)
+}
+
+// SetStaged is Set for the i'th row of a batch, whose key must be the slot's. The row keeps the checksum
+// that it was sealed with, so it is not Intact if a bit has flipped since, or if the slot is another row's.
+func (t *Table) SetStaged(slot Slot, from *Staged, i int) {
+	record, staged := t.records.At(uint32(slot)), from.record(i)
+	if !from.live[i] {
+		staged = staged[:valueOffset]
+	}
+	copy(record[versionOffset:], staged[versionOffset:])
+	binary.LittleEndian.PutUint32(record[from.stride:], from.sums[i])
+	t.noteSet(slot, row.Version(binary.LittleEndian.Uint64(staged[versionOffset:])), from.live[i])
+}
+
+// rowsAhead is how many rows' work it takes to hide one row's wait for memory.
+const rowsAhead = 8
+
+// PrefetchAhead is called before the work on each of the rows that Locate has found, in turn. It asks for the whole of
+// a later row, so that memory and the processor work together. Asking for many rows at once has each wait for the other.
+func (t *Table) PrefetchAhead(slots []Slot, i int) {
+	if i == 0 {
+		t.PrefetchRows(slots[:min(rowsAhead, len(slots))])
+	}
+	if later := i + rowsAhead; later < len(slots) && slots[later] != NoSlot {
+		t.PrefetchRow(slots[later], true)
+	}
+}
