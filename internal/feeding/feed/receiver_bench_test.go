@@ -70,11 +70,20 @@ func BenchmarkReceive(b *testing.B) {
 }
 
 // BenchmarkFill is the same for a host that starts empty, and is sent raw rows in order of key.
-func BenchmarkFill(b *testing.B) {
+func BenchmarkFill(b *testing.B) { benchmarkInserts(b, false) }
+
+// BenchmarkInsert is the same for new rows that come in no order, as from a trainer.
+func BenchmarkInsert(b *testing.B) { benchmarkInserts(b, true) }
+
+func benchmarkInserts(b *testing.B, shuffled bool) {
 	for b.Loop() {
 		b.StopTimer()
 		h := newBenchHost(b, 0, 0)
-		for round := range slices.Chunk(h.firstLoad(), 1<<12) {
+		all := h.firstLoad()
+		if shuffled {
+			h.random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+		}
+		for round := range slices.Chunk(all, 1<<12) {
 			var blocks []*wire.Message
 			for changes := range slices.Chunk(round, 240) {
 				blocks = append(blocks, h.encode(changes))
