@@ -15,12 +15,13 @@ import (
 // A block has a second form, for use inside a site, where bytes are cheap and many nodes decode the same block.
 // The node that decodes a link's block makes it on the way. It has the same rows, in the same order, and needs the same bases.
 //
-//	| each row's planes, raw value or nothing | each row's head | trailer |
+//	| the link's block, or nothing | each row's planes, raw value or nothing | each row's head | trailer |
 //
 //	head:     | key: 8 | row.Sum: 8 | kind or planes: 1 | unit: 1 | version less the oldest: n |
-//	trailer:  | the oldest version: 8 | rows: 4 | n: 1 | checksum: 8 | zero: 1 |
+//	trailer:  | the oldest version: 8 | rows: 4 | n: 1 | length without the link's block: 4 | its UpperSum: 4 | checksum: 8 | zero: 1 |
 //
 // A stack of bits never ends in a zero, so the last byte tells the forms apart. Relays keep both in their folders.
+// Where a block has both, Decode reads only the local form.
 //
 // Each decoded row is held to its own sum, and the checksum covers the heads and the trailer. So a receiver
 // can skip a row that it has no use for, even if it lacks the base. See journal/a-row-in-one-pass.md for what that costs.
@@ -28,7 +29,7 @@ import (
 const (
 	headSum, headKind, headUnit, headVersion = 8, 16, 17, 18
 
-	trailerRows, trailerVersionBytes, trailerChecksum, trailerBytes = 8, 12, 13, 22
+	trailerRows, trailerVersionBytes, trailerLength, trailerUpperSum, trailerChecksum, trailerBytes = 8, 12, 13, 17, 21, 30
 )
 
 // A head's kind is a number of planes, or one of these.
@@ -43,7 +44,15 @@ const (
 // It allows 104 bytes for a row of 256. A relay that sends 960,000 such rows a second to 19 hosts then stays under 16 Gbit/s.
 func mostLocalBytes(t row.Table, rows int) int { return rows * (t.Width()*3/8 + 8) }
 
-func isLocal(block []byte) bool { return block[len(block)-1] == 0 }
+// Forms returns the parts of a block that are in the link's code and in the local form. Each is a block by itself, or is empty.
+func Forms(block []byte) (link, local []byte) {
+	if len(block) < trailerBytes || block[len(block)-1] != 0 {
+		return block, nil
+	}
+	length := uint64(binary.LittleEndian.Uint32(block[len(block)-trailerBytes+trailerLength:]))
+	split := len(block) - int(min(length, uint64(len(block))))
+	return block[:split:split], block[split:]
+}
 
 // localWriter makes the local form of the block that is being decoded.
 type localWriter struct {
@@ -57,7 +66,6 @@ type localWriter struct {
 	oldest, newest row.Version
 	// heads is where those begin in the block.
 	heads int
-	checksum
 }
 
 // begin starts on a link's block of so many bytes and rows, unless its local form would hardly be within the bound.
@@ -108,15 +116,16 @@ func (w *localWriter) addHead(t row.Table, i int, key row.Key, version row.Versi
 }
 
 // finish adds the trailer.
-func (w *localWriter) finish(t row.Table, rows []row.Row) {
+func (w *localWriter) finish(t row.Table, rows []row.Row, upperSum uint32) {
 	if w.room == 0 {
 		return
 	}
 	block := binary.LittleEndian.AppendUint64(w.block, uint64(w.oldest))
 	block = binary.LittleEndian.AppendUint32(block, uint32(len(w.forms)))
 	block = append(block, byte(w.versionBytes()))
-	w.checksum = checksum(xxh3.Hash(block[w.heads:]))
-	w.block = append(binary.LittleEndian.AppendUint64(block, uint64(w.checksum)), 0)
+	block = binary.LittleEndian.AppendUint32(block, uint32(len(block)-trailerLength+trailerBytes))
+	block = binary.LittleEndian.AppendUint32(block, upperSum)
+	w.block = append(binary.LittleEndian.AppendUint64(block, xxh3.Hash(block[w.heads:])), 0)
 	if len(w.block) > w.room || !names(w.block, t, rows) {
 		w.room = 0
 	}
@@ -137,13 +146,13 @@ func names(block []byte, t row.Table, rows []row.Row) bool {
 	return true
 }
 
-// LocalForm returns a new copy of the last block in its local form, and its UpperSum. The block must have passed, with MakeLocal set.
-// It returns nil if the block is in that form already, or should keep the link's code.
-func (d *Decoder) LocalForm() (block []byte, upperSum uint32) {
+// LocalForm returns that of the last block, which must have passed with MakeLocal set. It is valid until the next Decode.
+// It is nil if the block had that form already, or should keep to the link's code.
+func (d *Decoder) LocalForm() []byte {
 	if d.local.room == 0 {
-		return nil, 0
+		return nil
 	}
-	return slices.Clone(d.local.block), d.local.UpperSum()
+	return d.local.block
 }
 
 // localBlock is a block in the local form, cut into its parts.
@@ -210,9 +219,10 @@ func (d *Decoder) decodeLocal(block []byte, t row.Table, bases Bases) ([]row.Row
 		d.rows[i] = d.staged.Seal(i, key, 0, false)
 	}
 	// This comes last, so that it covers the heads as they were read.
-	checked := len(b.heads) - trailerBytes + trailerChecksum
-	d.checksum = checksum(xxh3.Hash(b.heads[:checked]))
-	if uint64(d.checksum) != binary.LittleEndian.Uint64(b.heads[checked:]) || len(b.values) > 0 {
+	trailer := b.heads[len(b.heads)-trailerBytes:]
+	d.checksum = checksum(binary.LittleEndian.Uint32(trailer[trailerUpperSum:])) << 32
+	checked := b.heads[:len(b.heads)-trailerBytes+trailerChecksum]
+	if xxh3.Hash(checked) != binary.LittleEndian.Uint64(trailer[trailerChecksum:]) || len(b.values) > 0 {
 		return nil, ErrMalformed
 	}
 	return d.rows, nil

@@ -23,8 +23,7 @@ func localForm(t *testing.T, s sample) []byte {
 	if _, err := relay.Decode((&Encoder{Compress: true}).Append(nil, s.table, s.changes), s.table, s.held); err != nil {
 		t.Fatal(err)
 	}
-	block, _ := relay.LocalForm()
-	return block
+	return relay.LocalForm()
 }
 
 func TestTheLocalFormHasTheSameRowsAtEveryLevel(t *testing.T) {
@@ -37,10 +36,22 @@ func TestTheLocalFormHasTheSameRowsAtEveryLevel(t *testing.T) {
 				if rows, err := host.Decode(block, s.table, s.held); err != nil || !same(rows, s.changes) || !slices.Equal(block, want) {
 					t.Errorf("%v, %v: %d bytes, of which plain Go makes %d, and %v", s.table, level, len(block), len(want), err)
 				}
-				if again, _ := host.LocalForm(); again != nil {
+				if host.LocalForm() != nil {
 					t.Errorf("%v: a block in the local form was coded again", s.table)
 				}
 			})
+		}
+	}
+}
+
+func TestEachOfABlocksTwoFormsDecodesByItself(t *testing.T) {
+	s, encoder := localSample(row.FP16, 128), &Encoder{Compress: true}
+	both := slices.Concat(encoder.Append(nil, s.table, s.changes), localForm(t, s))
+	link, local := Forms(both)
+	for name, block := range map[string][]byte{"both": both, "link": link, "local": local} {
+		decoder := new(Decoder)
+		if rows, err := decoder.Decode(block, s.table, s.held); err != nil || !same(rows, s.changes) || decoder.UpperSum() != encoder.UpperSum() {
+			t.Errorf("%s: got %d rows, the upper sum %x, and %v", name, len(rows), decoder.UpperSum(), err)
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"slices"
+
 	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
@@ -86,18 +88,31 @@ func (r *Receiver) apply(context Context, table *rowset.Table, arrived arrivedRo
 	p.finishLogging(context.Now, arrival.block, len(rows))
 	arrived.check(p, table, ceiling)
 	if repair == nil {
-		p.gatherRedo(table, arrived, block, p.Changed-changed)
+		p.gatherRedo(table, arrived, InOneForm(block, false), p.Changed-changed)
 	}
 }
 
-// toPassOn returns the block that has just been decoded, if any, in the form in which the rest of the site is to get it.
+// toPassOn returns the block that has just been decoded, if any, in all the forms that the rest of the site may want.
 func (r *Receiver) toPassOn(context Context, block *wire.Rows) *wire.Rows {
-	if block == nil {
-		return nil
-	}
-	local, upperSum := context.Decoder.LocalForm()
-	if local == nil {
+	if block == nil || context.Decoder.LocalForm() == nil {
 		return block
 	}
-	return &wire.Rows{Table: block.Table, Block: local, UpperSum: upperSum, Undoing: block.Undoing}
+	return withBytes(block, slices.Concat(block.Block, context.Decoder.LocalForm()))
+}
+
+// InOneForm returns a block in the form that is cheapest to decode, or else in the shortest.
+func InOneForm(block *wire.Rows, shortest bool) *wire.Rows {
+	link, local := coding.Forms(block.GetBlock())
+	switch {
+	case len(link) == 0 || len(local) == 0:
+		return block
+	case shortest:
+		return withBytes(block, link)
+	}
+	return withBytes(block, local)
+}
+
+// withBytes leaves the block as it is, since connections share it.
+func withBytes(block *wire.Rows, bytes []byte) *wire.Rows {
+	return &wire.Rows{Table: block.Table, Block: bytes, UpperSum: block.UpperSum, Recent: block.Recent, Undoing: block.Undoing}
 }

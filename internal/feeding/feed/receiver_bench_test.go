@@ -56,7 +56,7 @@ func BenchmarkReceive(b *testing.B) {
 					block := h.encode(h.train(each.blockRows, each.withBases))
 					if relay != nil {
 						relay.receive(b, block)
-						block.Body = &wire.Message_Rows{Rows: relay.receiver.toPassOn(relay.context, block.GetRows())}
+						block.Body = &wire.Message_Rows{Rows: InOneForm(relay.receiver.toPassOn(relay.context, block.GetRows()), false)}
 					}
 					blocks, bytes = append(blocks, block), bytes+len(block.GetRows().Block)
 				}

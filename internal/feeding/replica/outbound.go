@@ -341,9 +341,7 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 		return messages[:before]
 	}
 	messages = out.appendForSibling(turn, messages)
-	for _, message := range messages[before:] {
-		out.address(message)
-	}
+	out.finish(turn, messages[before:])
 	if len(messages) > before {
 		out.announce(turn.Now, messages[before])
 	}
@@ -380,9 +378,7 @@ func (out *Outbound) takeBlocks(turn mux.Turn, messages []*wire.Message) []*wire
 	}
 	before := len(messages)
 	messages = out.Sender.AppendBlocks(turn.Pace, messages)
-	for _, message := range messages[before:] {
-		out.address(message)
-	}
+	out.finish(turn, messages[before:])
 	out.announce(turn.Now, messages[before])
 	out.stream.RequestTurns(!out.Sender.Idle(), false)
 	return messages
