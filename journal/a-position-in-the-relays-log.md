@@ -44,7 +44,7 @@ A receiver that has all that its sender had inherits the positions that the send
 
 ## Bounds
 
-A partition's log is at most as large as its rows, and a quarter of its part of `feeds.memory`. A block that no session needs goes after a minute, or at once if the bases of other regions are short of room.
+A partition's log is at most twice as large as its rows, and a quarter of its part of `feeds.memory`. A block that no session needs goes after a minute, or at once if the bases of other regions are short of room.
 A receiver that cannot decode a block, or falls off the log, has its tail put in a backlog only if that is under 8 MB. Otherwise its session ends, and the next one compares. Putting long tails in backlogs is what collapsed the spike.
 
 ## Tests

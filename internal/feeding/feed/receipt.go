@@ -57,7 +57,7 @@ func (r *Receiver) applyNewBlock(context Context, forwarded *wire.Forwarded) err
 	}
 	r.hold(forwarded.Held)
 	context.names = forwarded.Names
-	r.apply(context, table, rows, context.Decoder.Sums(), nil, forwarded.Rows)
+	r.apply(context, table, rows, nil, forwarded.Rows)
 	return nil
 }
 
