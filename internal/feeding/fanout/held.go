@@ -53,11 +53,28 @@ func (h Held) All() iter.Seq[Position] {
 func (h Held) CoversAny(others Held) bool {
 	ours := h.checked()
 	for theirs := others.checked(); len(theirs) > 0; theirs = theirs[positionBytes:] {
-		wanted := positionAt(theirs)
-		for rest := ours; len(rest) > 0; rest = rest[positionBytes:] {
-			if held := positionAt(rest); held.Epoch == wanted.Epoch && held.Index >= wanted.Index {
-				return true
-			}
+		if covers(ours, positionAt(theirs)) {
+			return true
+		}
+	}
+	return false
+}
+
+// coversAll reports whether a copy that holds h holds all of some other positions.
+func (h Held) coversAll(others Held) bool {
+	ours := h.checked()
+	for theirs := others.checked(); len(theirs) > 0; theirs = theirs[positionBytes:] {
+		if !covers(ours, positionAt(theirs)) {
+			return false
+		}
+	}
+	return true
+}
+
+func covers(encoded []byte, wanted Position) bool {
+	for ; len(encoded) > 0; encoded = encoded[positionBytes:] {
+		if held := positionAt(encoded); held.Epoch == wanted.Epoch && held.Index >= wanted.Index {
+			return true
 		}
 	}
 	return false

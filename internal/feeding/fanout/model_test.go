@@ -217,16 +217,13 @@ func (r *region) sendBlock(s *session) bool {
 	if r.spare(s); s.cursor.Next == log.End() {
 		return false
 	}
-	entry := log.At(s.cursor.Next)
-	m := message{rows: entry.Block.rows, isBlock: true, offset: s.cursor.Next - s.cursor.Began, names: entry.Names}
-	if len(s.lacks) == 0 || r.bug == holdsWhileLacking {
-		m.held = entry.Held
-	}
+	m := message{rows: log.At(s.cursor.Next).Block.rows, isBlock: true, offset: s.cursor.Next - s.cursor.Began}
+	label := log.Take(&s.cursor, len(s.lacks) == 0 || r.bug == holdsWhileLacking)
+	m.names, m.held = label.AllNames(), label.AllHeld()
 	if m.held != nil && r.bug == holdsTheEnd {
 		m.held = log.Held()
 	}
 	s.inFlight = append(s.inFlight, m)
-	s.cursor.Next++
 	return true
 }
 

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"github.com/larkfeed/freshet/internal/feeding/fanout"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 )
 
@@ -30,8 +31,8 @@ func (r *Receiver) applyForwarded(context Context, forwarded *wire.Forwarded) er
 	if r.receipts.failed {
 		return nil
 	}
-	if r.partition.log.Has(forwarded.Names) {
-		r.hold(forwarded.Held) // it has come from another relay already
+	if r.partition.log.Has(labelOf(forwarded).AllNames()) {
+		r.hold(labelOf(forwarded).AllHeld()) // it has come from another relay already
 	} else if err := r.applyNewBlock(context, forwarded); err != nil || r.receipts.failed {
 		return err
 	}
@@ -41,6 +42,10 @@ func (r *Receiver) applyForwarded(context Context, forwarded *wire.Forwarded) er
 		r.receipts.due = true
 	}
 	return nil
+}
+
+func labelOf(forwarded *wire.Forwarded) fanout.Label {
+	return fanout.Label{Names: forwarded.Names, HeldNames: forwarded.HeldNames, Held: forwarded.Held}
 }
 
 // applyNewBlock applies a block, or notes that the run has failed.
@@ -55,15 +60,15 @@ func (r *Receiver) applyNewBlock(context Context, forwarded *wire.Forwarded) err
 		r.partition.log.Disown()
 		return nil
 	}
-	r.hold(forwarded.Held)
-	context.names = forwarded.Names
+	r.hold(labelOf(forwarded).AllHeld())
+	context.names = labelOf(forwarded).AllNames()
 	r.apply(context, table, rows, nil, forwarded.Rows)
 	return nil
 }
 
 // ignores reports whether a message, which may be nil, belongs to a run that has failed, or has a block that the copy holds.
 func (r *Receiver) ignores(forwarded *wire.Forwarded) bool {
-	return forwarded != nil && (forwarded.Run == r.receipts.run && r.receipts.failed || r.partition.log.Has(forwarded.Names))
+	return forwarded != nil && (forwarded.Run == r.receipts.run && r.receipts.failed || r.partition.log.Has(labelOf(forwarded).AllNames()))
 }
 
 // acknowledgeAll makes a receipt due, if any block is waiting for one. It follows

@@ -3055,10 +3055,10 @@ type Forwarded struct {
 	Run uint64 `protobuf:"varint,2,opt,name=run,proto3" json:"run,omitempty"`
 	// The block's place in its run. It rises, and may skip.
 	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	// A receiver that holds any of these positions has no need of the block. It is a fanout.Held, as is the next.
-	Names []byte `protobuf:"bytes,4,opt,name=names,proto3" json:"names,omitempty"`
-	// If set, the receiver holds these positions once it has applied the run up to here.
-	Held          []byte `protobuf:"bytes,5,opt,name=held,proto3" json:"held,omitempty"`
+	// These three are a fanout.Label. No flipped bit turns the number of one into another's.
+	Names         []byte `protobuf:"bytes,4,opt,name=names,proto3" json:"names,omitempty"`
+	Held          []byte `protobuf:"bytes,7,opt,name=held,proto3" json:"held,omitempty"`
+	HeldNames     []byte `protobuf:"bytes,9,opt,name=held_names,json=heldNames,proto3" json:"held_names,omitempty"`
 	WantsReceipt  bool   `protobuf:"varint,6,opt,name=wants_receipt,json=wantsReceipt,proto3" json:"wants_receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3125,6 +3125,13 @@ func (x *Forwarded) GetNames() []byte {
 func (x *Forwarded) GetHeld() []byte {
 	if x != nil {
 		return x.Held
+	}
+	return nil
+}
+
+func (x *Forwarded) GetHeldNames() []byte {
+	if x != nil {
+		return x.HeldNames
 	}
 	return nil
 }
@@ -4367,13 +4374,15 @@ const file_wire_proto_rawDesc = "" +
 	"\ftable_number\x18\x05 \x01(\rR\vtableNumber\x12#\n" +
 	"\rseconds_ahead\x18\x06 \x01(\x12R\fsecondsAhead\x12\x16\n" +
 	"\x06recent\x18U \x01(\x04R\x06recent\x12\x18\n" +
-	"\aundoing\x18\a \x01(\bR\aundoing\"\xac\x01\n" +
+	"\aundoing\x18\a \x01(\bR\aundoing\"\xcb\x01\n" +
 	"\tForwarded\x12&\n" +
 	"\x04rows\x18\x01 \x01(\v2\x12.freshet.wire.RowsR\x04rows\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x04R\x03run\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x14\n" +
 	"\x05names\x18\x04 \x01(\fR\x05names\x12\x12\n" +
-	"\x04held\x18\x05 \x01(\fR\x04held\x12#\n" +
+	"\x04held\x18\a \x01(\fR\x04held\x12\x1d\n" +
+	"\n" +
+	"held_names\x18\t \x01(\fR\theldNames\x12#\n" +
 	"\rwants_receipt\x18\x06 \x01(\bR\fwantsReceipt\"M\n" +
 	"\aReceipt\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x18\n" +
