@@ -31,7 +31,8 @@ A receiver that has all that its sender had inherits the positions that the send
 - We first gave each life of a relay one epoch. A machine whose memory is rolled back then gives new blocks the names of its lost future. So each subscription begins an epoch, with the time in its seed.
   What is left: frames that were already in the machine's memory are applied again under the old names. With two senders their order might differ from the first time.
 - A host's own count of blocks cannot carry its position forward, since a run may begin while rows are still missing. The sender puts the positions on each block instead, once it has nothing else to send.
-- We first sent all of them with every block, which is up to 190 bytes. The simulation's blocks have ten rows, and a host with a third of its network to spare was left none for its layers. Now a usual block has only its own name, in 26 bytes.
+- We first sent all of them with every block, which is up to 190 bytes. The simulation's blocks have twenty rows, and a host with a third of its network to spare was left too little for its layers: it refused for 5.5 s of 48.
+  With only the block's own name, 26 bytes, it refused for 0.8 s. Now a usual block takes 3 bytes, which say that its names follow the last block's.
 - The model first spared a receiver every block that it had ever sent, and seed 2 found the hole: it may have lost those rows since. Only the same session's blocks may be spared. That is now a planted bug.
 
 ## What is no entry

@@ -12,47 +12,8 @@ type Cursor struct {
 	Unacknowledged, Next uint64
 	// theirs is what the receiver held when it subscribed.
 	theirs Held
-	// toldAll says that it has been sent the whole of some entry's Held.
-	toldAll bool
-}
-
-// Label is what goes with a block to its receiver.
-type Label struct {
-	// Names is the block's; see Entry. HeldNames is in its place, if the receiver holds them all once it has the block.
-	Names, HeldNames Held
-	// Held is further positions that the receiver then holds.
-	Held Held
-}
-
-// AllNames returns the block's names, however they came.
-func (l Label) AllNames() Held {
-	if len(l.HeldNames) > 0 {
-		return l.HeldNames
-	}
-	return l.Names
-}
-
-// AllHeld returns the positions that a receiver holds once it has applied every block of the cursor's, up to this one.
-func (l Label) AllHeld() Held {
-	if len(l.HeldNames) > 0 {
-		return l.HeldNames
-	}
-	return l.Held
-}
-
-// Take moves a cursor past its next entry, and returns that entry's label.
-// lacksOnlyBlocks says that the receiver has been sent all of this copy's rows, but for the rest of the log.
-func (l *Log[B]) Take(c *Cursor, lacksOnlyBlocks bool) Label {
-	entry := l.At(c.Next)
-	c.Next++
-	switch {
-	case !lacksOnlyBlocks:
-		return Label{Names: entry.Names}
-	case c.toldAll && entry.HeldNames != nil:
-		return Label{HeldNames: entry.HeldNames}
-	}
-	c.toldAll = true
-	return Label{Names: entry.Names, Held: entry.Held}
+	// told is the entry after the last one with which it was given positions.
+	told uint64
 }
 
 // Join returns a cursor at the log's end, for a receiver that will get all earlier rows in another way.

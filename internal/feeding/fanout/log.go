@@ -55,10 +55,9 @@ type Entry[B any] struct {
 	Names Held
 	// Held is what this copy held once it had the block. So does a receiver that has the block, and all that this copy had before it.
 	Held Held
-	// HeldNames is Names again, if the copy holds them all, and they are all that Held adds to the entry before. Otherwise it is nil.
-	// That is the usual case, and spares a receiver being sent Held with every block.
-	HeldNames Held
 
+	// follows is for a short Label, or zero if the entry needs a whole one.
+	follows uint32
 	// resumesFrom is the position that the block followed. It is nil if there has been a gap since.
 	resumesFrom Held
 	// earlier adds up all entries before this one.
@@ -121,8 +120,8 @@ func (l *Log[B]) Append(entry Entry[B], size Size) {
 		names.add(name)
 	}
 	entry.Names, entry.Held = names.held(), l.held
-	if len(l.entries) > 0 && entry.Held.coversAll(entry.Names) && l.At(l.End()-1).Held.With(entry.Names).coversAll(entry.Held) {
-		entry.HeldNames = entry.Names
+	if len(l.entries) > 0 {
+		entry.follows = shortLabel(l.At(l.End()-1), &entry)
 	}
 	size.Memory += entryMemory
 	l.entries, l.appended = append(l.entries, entry), l.appended.plus(size)

@@ -69,17 +69,18 @@ type session struct {
 	lacks    rows
 	floor    row.Version
 	inFlight []message
-	// applied and failed are the receiver's.
+	// The rest is the receiver's. names is those of the last block.
+	names   Held
 	applied uint64
 	failed  bool
 }
 
 type message struct {
-	rows        rows
-	isBlock     bool
-	offset      uint64
-	names, held Held
-	frontier    row.Version
+	rows     rows
+	isBlock  bool
+	offset   uint64
+	label    Label
+	frontier row.Version
 }
 
 func newRegion(planted bug, say, broken func(string, ...any)) *region {
@@ -218,10 +219,9 @@ func (r *region) sendBlock(s *session) bool {
 		return false
 	}
 	m := message{rows: log.At(s.cursor.Next).Block.rows, isBlock: true, offset: s.cursor.Next - s.cursor.Began}
-	label := log.Take(&s.cursor, len(s.lacks) == 0 || r.bug == holdsWhileLacking)
-	m.names, m.held = label.AllNames(), label.AllHeld()
-	if m.held != nil && r.bug == holdsTheEnd {
-		m.held = log.Held()
+	m.label = log.Take(&s.cursor, len(s.lacks) == 0 || r.bug == holdsWhileLacking)
+	if m.label.Held != nil && r.bug == holdsTheEnd {
+		m.label.Held = log.Held()
 	}
 	s.inFlight = append(s.inFlight, m)
 	return true
@@ -247,7 +247,7 @@ func (r *region) sendProgress(s *session) {
 	if len(s.lacks) > 0 {
 		m.frontier = min(m.frontier, s.floor)
 	} else if s.cursor.Unacknowledged == log.End() {
-		m.held = log.Held()
+		m.label.Held = log.Held()
 	}
 	s.inFlight = append(s.inFlight, m)
 }
@@ -256,9 +256,13 @@ func (r *region) sendProgress(s *session) {
 func (r *region) deliver(s *session, decodable bool) {
 	m, n := s.inFlight[0], s.to
 	s.inFlight = s.inFlight[1:]
+	if m.isBlock {
+		m.label = m.label.Whole(s.names)
+		s.names = m.label.Names
+	}
 	switch {
 	case !m.isBlock:
-		n.log.Hold(m.held)
+		n.log.Hold(m.label.Held)
 		r.merge(n, block{m.rows, r.session(n, s.from)}, true, nil)
 		n.frontier = max(n.frontier, m.frontier)
 		if m.rows != nil {
@@ -266,18 +270,18 @@ func (r *region) deliver(s *session, decodable bool) {
 		}
 	case s.failed:
 		if r.bug == holdsAfterFailure {
-			n.log.Hold(m.held)
+			n.log.Hold(m.label.Held)
 		}
-	case n.log.Has(m.names):
-		n.log.Hold(m.held)
+	case n.log.Has(m.label.Names):
+		n.log.Hold(m.label.Held)
 		s.applied = m.offset + 1
 		r.say("%s -> %s: %s, which it has had", s.from.name, n.name, m.rows)
 	case !decodable:
 		s.failed = true
 		n.log.Disown()
 	default:
-		n.log.Hold(m.held)
-		r.merge(n, block{m.rows, r.session(n, s.from)}, true, m.names)
+		n.log.Hold(m.label.Held)
+		r.merge(n, block{m.rows, r.session(n, s.from)}, true, m.label.Names)
 		s.applied = m.offset + 1
 		r.say("%s -> %s: %s", s.from.name, n.name, m.rows)
 	}

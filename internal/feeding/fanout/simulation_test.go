@@ -116,7 +116,7 @@ func (w *world) flip(n *node) {
 	places := []*Held{&n.log.held, &n.log.last}
 	for i := range n.log.entries {
 		entry := &n.log.entries[i]
-		places = append(places, &entry.Names, &entry.Held, &entry.HeldNames, &entry.resumesFrom)
+		places = append(places, &entry.Names, &entry.Held, &entry.resumesFrom)
 	}
 	if place := pick(w.random, places[:pick(w.random, []int{2, len(places)})]); len(*place) > 0 {
 		*place = slices.Clone(*place)

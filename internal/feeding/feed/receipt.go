@@ -9,6 +9,8 @@ import (
 type receipts struct {
 	// run names the run. The receiver has applied the blocks at all offsets below applied.
 	run, applied uint64
+	// names is those of the last block.
+	names fanout.Held
 	// failed says that a block of the run could not be decoded. The rest of the run is then
 	// ignored, since the sender will send its rows again.
 	failed bool
@@ -31,9 +33,10 @@ func (r *Receiver) applyForwarded(context Context, forwarded *wire.Forwarded) er
 	if r.receipts.failed {
 		return nil
 	}
-	if r.partition.log.Has(labelOf(forwarded).AllNames()) {
-		r.hold(labelOf(forwarded).AllHeld()) // it has come from another relay already
-	} else if err := r.applyNewBlock(context, forwarded); err != nil || r.receipts.failed {
+	label := r.receipts.labelOf(forwarded)
+	if r.receipts.names = label.Names; r.partition.log.Has(label.Names) {
+		r.hold(label.Held) // it has come from another relay already
+	} else if err := r.applyNewBlock(context, forwarded, label); err != nil || r.receipts.failed {
 		return err
 	}
 	r.receipts.applied = forwarded.Offset + 1
@@ -44,12 +47,13 @@ func (r *Receiver) applyForwarded(context Context, forwarded *wire.Forwarded) er
 	return nil
 }
 
-func labelOf(forwarded *wire.Forwarded) fanout.Label {
-	return fanout.Label{Names: forwarded.Names, HeldNames: forwarded.HeldNames, Held: forwarded.Held}
+// labelOf returns the whole label of the next block.
+func (r *receipts) labelOf(forwarded *wire.Forwarded) fanout.Label {
+	return fanout.Label{Names: forwarded.Names, Held: forwarded.Held, Follows: forwarded.Follows}.Whole(r.names)
 }
 
 // applyNewBlock applies a block, or notes that the run has failed.
-func (r *Receiver) applyNewBlock(context Context, forwarded *wire.Forwarded) error {
+func (r *Receiver) applyNewBlock(context Context, forwarded *wire.Forwarded, label fanout.Label) error {
 	table, err := r.partition.rowTableNamed(forwarded.Rows.Table)
 	if err != nil {
 		return err
@@ -60,15 +64,15 @@ func (r *Receiver) applyNewBlock(context Context, forwarded *wire.Forwarded) err
 		r.partition.log.Disown()
 		return nil
 	}
-	r.hold(labelOf(forwarded).AllHeld())
-	context.names = labelOf(forwarded).AllNames()
+	r.hold(label.Held)
+	context.names = label.Names
 	r.apply(context, table, rows, nil, forwarded.Rows)
 	return nil
 }
 
 // ignores reports whether a message, which may be nil, belongs to a run that has failed, or has a block that the copy holds.
 func (r *Receiver) ignores(forwarded *wire.Forwarded) bool {
-	return forwarded != nil && (forwarded.Run == r.receipts.run && r.receipts.failed || r.partition.log.Has(labelOf(forwarded).AllNames()))
+	return forwarded != nil && (forwarded.Run == r.receipts.run && r.receipts.failed || r.partition.log.Has(r.receipts.labelOf(forwarded).Names))
 }
 
 // acknowledgeAll makes a receipt due, if any block is waiting for one. It follows

@@ -3058,7 +3058,7 @@ type Forwarded struct {
 	// These three are a fanout.Label. No flipped bit turns the number of one into another's.
 	Names         []byte `protobuf:"bytes,4,opt,name=names,proto3" json:"names,omitempty"`
 	Held          []byte `protobuf:"bytes,7,opt,name=held,proto3" json:"held,omitempty"`
-	HeldNames     []byte `protobuf:"bytes,9,opt,name=held_names,json=heldNames,proto3" json:"held_names,omitempty"`
+	Follows       uint32 `protobuf:"varint,9,opt,name=follows,proto3" json:"follows,omitempty"`
 	WantsReceipt  bool   `protobuf:"varint,6,opt,name=wants_receipt,json=wantsReceipt,proto3" json:"wants_receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3129,11 +3129,11 @@ func (x *Forwarded) GetHeld() []byte {
 	return nil
 }
 
-func (x *Forwarded) GetHeldNames() []byte {
+func (x *Forwarded) GetFollows() uint32 {
 	if x != nil {
-		return x.HeldNames
+		return x.Follows
 	}
-	return nil
+	return 0
 }
 
 func (x *Forwarded) GetWantsReceipt() bool {
@@ -4374,15 +4374,14 @@ const file_wire_proto_rawDesc = "" +
 	"\ftable_number\x18\x05 \x01(\rR\vtableNumber\x12#\n" +
 	"\rseconds_ahead\x18\x06 \x01(\x12R\fsecondsAhead\x12\x16\n" +
 	"\x06recent\x18U \x01(\x04R\x06recent\x12\x18\n" +
-	"\aundoing\x18\a \x01(\bR\aundoing\"\xcb\x01\n" +
+	"\aundoing\x18\a \x01(\bR\aundoing\"\xc6\x01\n" +
 	"\tForwarded\x12&\n" +
 	"\x04rows\x18\x01 \x01(\v2\x12.freshet.wire.RowsR\x04rows\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x04R\x03run\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x14\n" +
 	"\x05names\x18\x04 \x01(\fR\x05names\x12\x12\n" +
-	"\x04held\x18\a \x01(\fR\x04held\x12\x1d\n" +
-	"\n" +
-	"held_names\x18\t \x01(\fR\theldNames\x12#\n" +
+	"\x04held\x18\a \x01(\fR\x04held\x12\x18\n" +
+	"\afollows\x18\t \x01(\rR\afollows\x12#\n" +
 	"\rwants_receipt\x18\x06 \x01(\bR\fwantsReceipt\"M\n" +
 	"\aReceipt\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x18\n" +
