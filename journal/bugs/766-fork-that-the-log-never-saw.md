@@ -7,6 +7,7 @@
 - **Rule.** A point begins a term of its own in each group, after the load's last row. Its id is random, and mixed with the tag of the log's newest version. So every future of that term has the load's rows.
   A salvage proves a tagged point only by such a term. Feeds, folders, exports and salvages carry terms already, so none of their formats has changed.
 - **A new cluster** gets the same rule, when the salvage is written. It still goes by versions alone where the salvage's history does not reach back to the point, or where an override has come since, whose `reopen` judged the receipt.
+  No evidence is left in the first case, and `TestASalvageOfAnotherFutureIsNotWholeThoughItsHistoryIsShort` is expected to fail.
 - **Limit.** A history has room for 4,096 terms. After 1,024 terms in as many hours, one point an hour gets a term. No salvage proves the others, so a rescue opens their tables or refuses. With a load in every minute, a history lasts for over two months.
 - **A fork must still show.** An override renames no term if the lost future went on to another, and now every load does that. So a point's term shares 23 bits of its id with the one before.
   If both of two histories go on under one leader from where they part, `LastShared` takes their whole last common term for lost.

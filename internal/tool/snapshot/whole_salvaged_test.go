@@ -6,6 +6,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestASalvageIsWholeOnlyByItsReceiptsOwnFuture(t *testing.T) {
@@ -22,15 +23,33 @@ func TestASalvageIsWholeOnlyByItsReceiptsOwnFuture(t *testing.T) {
 		"another future":                  {shared, 200, true, wasUnfinished},
 		"a point in a term of other rows": {own, 200, false, wasUnfinished},
 	} {
-		point, load := catalog.NewPoint([]row.Version{100}, []uint64{3}, 7), catalog.Load{Writer: "import"}
-		point.OwnTerms = c.ownTerms
-		known, err := (&catalog.Catalog{Tables: map[string]row.Table{items.Name: row.NewTable(items.Name, row.FP16, 2)}}).Edit(0, func(edit catalog.Edit) error {
-			err := edit.BeginLoad(load, []string{items.Name}, func(string) bool { return true })
-			edit.FinishLoad(load, map[string]catalog.Ending{items.Name: {}}, point)
-			return err
-		})
-		if got := salvagedState(known, slice{items, 0}, c.followed, c.frontier); got != c.want || err != nil {
-			t.Errorf("%s: got %q (%v), want %q", name, got, err, c.want)
+		if got := salvagedState(catalogWithReceipt(t, c.ownTerms), slice{items, 0}, c.followed, c.frontier); got != c.want {
+			t.Errorf("%s: got %q, want %q", name, got, c.want)
 		}
+	}
+}
+
+// catalogWithReceipt has items whole as of version 100, in term 3.
+func catalogWithReceipt(t *testing.T, ownTerms bool) *catalog.Catalog {
+	point, load := catalog.NewPoint([]row.Version{100}, []uint64{3}, 7), catalog.Load{Writer: "import"}
+	point.OwnTerms = ownTerms
+	known, err := (&catalog.Catalog{Tables: map[string]row.Table{items.Name: row.NewTable(items.Name, row.FP16, 2)}}).Edit(0, func(edit catalog.Edit) error {
+		err := edit.BeginLoad(load, []string{items.Name}, func(string) bool { return true })
+		edit.FinishLoad(load, map[string]catalog.Ending{items.Name: {}}, point)
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return known
+}
+
+func TestASalvageOfAnotherFutureIsNotWholeThoughItsHistoryIsShort(t *testing.T) {
+	if knownbug.StillFails(t, "passes for whole") {
+		return
+	}
+	followed := history.History{}.Begin(history.Term{ID: 9, After: 150})
+	if salvagedState(catalogWithReceipt(t, true), slice{items, 0}, followed, 200) == "" {
+		t.Error("a salvage that has forgotten its terms before version 150 passes for whole as of version 100")
 	}
 }
