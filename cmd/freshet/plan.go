@@ -41,6 +41,8 @@ type planCommand struct {
 	Cores   int    `and:"machine" placeholder:"32" help:"The cores of an origin machine. With it and --memory, the origin is sized too."`
 	Memory  string `and:"machine" placeholder:"768GB" help:"The memory of an origin machine."`
 	Regions int    `default:"4" help:"How many regions the origin feeds."`
+
+	Write localPath `placeholder:"FILE" help:"Also write a starting configuration, with room to grow."`
 }
 
 // percent is a share, written like 6%.
@@ -78,7 +80,7 @@ func (c *planCommand) Run() error {
 	if c.Precision == "" {
 		c.print(os.Stdout, budget, model.Estimate(inbound, c.Target, c.Bound))
 		c.printOrigin(os.Stdout, model, machine)
-		return nil
+		return c.writeConfig(model, machine, budget)
 	}
 	precision, steering, err := c.rounding(model.Format)
 	if err != nil {
@@ -96,7 +98,7 @@ func (c *planCommand) Run() error {
 		fmt.Println("\nAuto would be held at its coarsest step, and rows would still wait. For fresher rows, raise the budget or max_step.")
 	}
 	c.printOrigin(os.Stdout, model, machine)
-	return nil
+	return c.writeConfig(model, machine, budget)
 }
 
 // machine returns nil unless the origin is to be sized.

@@ -42,10 +42,9 @@ type Origin struct {
 // Only one width of row has been measured at scale. To be safe, a narrower
 // one is taken to need as much CPU, and a wider one more in proportion.
 func (m Model) Origin(machine Machine, regions int) Origin {
-	var o Origin
+	o := Origin{RowsPerSecond: m.rowsPerSecond()}
 	var rowsPerMinute float64
 	for _, b := range m.bands() {
-		o.RowsPerSecond += m.rows() * b.share * b.publishes()
 		rowsPerMinute += m.rows() * b.share * -math.Expm1(-60*b.rate)
 	}
 	rowSeconds := roundedRowSeconds

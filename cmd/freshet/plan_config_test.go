@@ -1,0 +1,49 @@
+package main
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/larkfeed/freshet/internal/node/config"
+)
+
+func runPlan(t *testing.T, file, arguments string) error {
+	t.Helper()
+	command, err := kong.Must(&commandLine{}, parserOptions(t.Context())...).Parse(append(strings.Fields("plan --budget 10Gbps "+arguments), "--write", file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return command.Run()
+}
+
+func TestPlanWritesAConfigurationThatFitsTheModel(t *testing.T) {
+	type shape struct{ groups, partitions, origins, relays, links int }
+	for arguments, want := range map[string]shape{
+		"--size 1GB --churn 6% --regions 1":                                           {6, 24, 3, 2, 1},
+		"--size 1GB --churn 6% --format int8 --links 4":                               {6, 24, 3, 2, 10},
+		"--size 100GB --churn 1%":                                                     {72, 72, 3, 2, 4},
+		"--size 3TB --churn 6% --skew 1.05 --head 0.005% --drift 6% --precision auto": {480, 480, 38, 120, 4},
+	} {
+		file := filepath.Join(t.TempDir(), "freshet.yaml")
+		if err := runPlan(t, file, arguments); err != nil {
+			t.Fatalf("%s: %v", arguments, err)
+		}
+		cluster, err := config.Load(file)
+		if err != nil {
+			t.Fatalf("%s: %v", arguments, err)
+		}
+		// The configuration has a link for each direction.
+		if got := (shape{cluster.Groups, cluster.Partitions, len(cluster.Origin.Nodes), len(cluster.Regions[0].Relays), len(cluster.Links) / 2}); got != want {
+			t.Errorf("%s: got %+v, want %+v", arguments, got, want)
+		}
+		if err := runPlan(t, file, arguments); err == nil || !strings.Contains(err.Error(), "name another file") {
+			t.Errorf("%s, over its own file: %v", arguments, err)
+		}
+	}
+	if err := runPlan(t, filepath.Join(t.TempDir(), "freshet.yaml"), "--size 100TB --churn 6%"); err == nil || !strings.Contains(err.Error(), "several") {
+		t.Errorf("100 TB: %v", err)
+	}
+}
