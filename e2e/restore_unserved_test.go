@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -48,7 +49,9 @@ func TestARestoreThatIsKilledBeforeItsSwitchServesNoOtherRelease(t *testing.T) {
 		c.mustCommand("init")
 		c.mustCommand("release", "create", "v2", "--table", "items=fp16:8")
 		c.awaitTableKnown("items@v2", c.Origins)
-		c.stopAll(c.Relays["europe"]...)
+		// A host that ran on could rightly answer from the empty cluster, until it had heard of the import.
+		region := slices.Concat(c.Hosts, c.Relays["europe"])
+		c.stopAll(region...)
 		importing := c.launch(restore...)
 		c.awaitTableState("items@v2", freshetv1.Receipt_STATE_WHOLE)
 		c.must(importing.Process.Kill())
@@ -56,7 +59,7 @@ func TestARestoreThatIsKilledBeforeItsSwitchServesNoOtherRelease(t *testing.T) {
 		c.expectTableState("items", freshetv1.Receipt_STATE_FIRST_LOAD)
 
 		c.mustCommand("release", "promote", "base") // calls off the switch, if the import had asked for it
-		c.startAll(c.Relays["europe"]...)
+		c.startAll(region...)
 		c.awaitReadyz(c.Hosts[0])
 		c.awaitHostRefusal(c.Hosts[0], "items", "has not finished")
 
