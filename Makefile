@@ -6,7 +6,7 @@ GENERATED = $(shell find . -name '*.pb.go' | sort)
 PLATFORMS = linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 VERSION = $(shell tools/version)
 PIN = ../.venv/bin/uv pip compile pyproject.toml --quiet --universal --python-version 3.11 --no-annotate --custom-compile-command 'make pin'
-PROTOC = .venv/bin/python -m grpc_tools.protoc -I api $(patsubst %,freshet/v1/%.proto,directory lookup bulk publish release table writers)
+PROTOC = .venv/oldest/bin/python -m grpc_tools.protoc -I api $(patsubst %,freshet/v1/%.proto,directory lookup bulk publish release table writers)
 MYPY = .venv/bin/mypy --config-file python/pyproject.toml
 INSTALL = .venv/bin/uv pip install --quiet --python .venv --no-deps
 
@@ -21,7 +21,7 @@ CONTROL_PLANE = bin/etcd bin/kube-apiserver bin/kube-controller-manager bin/kube
 NEEDS_deploy = build bin/helm bin/weed $(CONTROL_PLANE)
 NEEDS_browser = chromium
 NEEDS_safetensors = .venv/.test
-NEEDS_python = build .venv/.test
+NEEDS_python = build .venv/.test .venv/.oldest
 NEEDS_torch = build .venv/.torch
 
 .PHONY: help build dist test mutants audit verify generate format pin
@@ -58,7 +58,7 @@ test-gpu: build .venv/.torch ## Test the PyTorch mirror on an NVIDIA GPU, which 
 
 verify: verify-format verify-lint verify-modules verify-generated verify-platforms verify-python ## Check format, lint, modules, generated code and other platforms
 
-generate: bin/.tools .venv/.test ## Regenerate Go and Python code from the .proto files
+generate: bin/.tools .venv/.oldest ## Regenerate Go and Python code from the .proto files
 	bin/buf generate
 	$(PROTOC) --python_out python/src --pyi_out python/src
 
@@ -69,6 +69,7 @@ format: bin/.tools .venv/.test ## Format Go, Python and .proto files
 
 pin: .venv/bin/uv ## Pin the Python packages that tests use, after a change to python/pyproject.toml
 	cd python && $(PIN) --group test -o requirements/test.txt
+	cd python && $(PIN) --group oldest --resolution lowest-direct -o requirements/oldest.txt
 	cd python && $(PIN) --group torchrec --extra example -c requirements/test.txt --no-emit-package fbgemm-gpu -o requirements/torch.txt
 
 verify-format: bin/.tools
@@ -99,7 +100,7 @@ verify-platforms:
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build ./... || exit 1; \
 	done
 
-verify-python: .venv/.test
+verify-python: .venv/.test .venv/.oldest
 	.venv/bin/ruff format --check python
 	.venv/bin/ruff check python
 	$(MYPY) --exclude '/torch' python/src python/bench
@@ -145,6 +146,12 @@ bin/kubectl: | bin/kube-controller-manager
 
 .venv/.test: python/requirements/test.txt python/pyproject.toml | .venv/bin/uv
 	$(INSTALL) --requirements $< --editable python
+	@touch $@
+
+# The oldest dependencies that the package allows. Some have wheels only up to Python 3.12.
+.venv/.oldest: python/requirements/oldest.txt python/pyproject.toml | .venv/.test
+	.venv/bin/uv venv --quiet --allow-existing --python '>=3.11,<3.13' .venv/oldest
+	.venv/bin/uv pip install --quiet --python .venv/oldest --no-deps --requirements $< --editable python
 	@touch $@
 
 .venv/.torch: python/requirements/torch.txt .venv/.test

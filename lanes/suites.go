@@ -97,6 +97,8 @@ func allSuites() []suite {
 		{"deploy", clusters, commands{"chart": "go -C tools test -count=1 ./chart"}},
 		{"browser", python, goTests{packages: e2e, tag: "browser", run: regexp.MustCompile(`^TestBrowser`)}},
 		{"python", python, pytests("python/tests/client")},
+		{"python", python, commands{"oldest dependencies": ".venv/oldest/bin/pytest python/tests/client/test_client.py " +
+			"python/tests/client/test_direct.py python/tests/client/test_refusals.py python/tests/client/test_tls.py"}},
 		{"torch", python, pytests("python/tests/torch")},
 		{"torch", python, goTests{packages: e2e, tag: "torch", run: regexp.MustCompile(`^TestTheReadmesPython`)}},
 	}

@@ -1,4 +1,4 @@
-"""Takes NumPy arrays, torch tensors and lists alike, without importing PyTorch."""
+"""Takes lists and the arrays of NumPy, PyTorch, JAX and TensorFlow alike, without importing the last three."""
 
 import array
 import sys
@@ -8,7 +8,7 @@ from typing import Any, TypeAlias
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-#: A NumPy array, a torch tensor on any device, or a list.
+#: A list, a torch tensor on any device, or anything that NumPy makes an array of.
 Array: TypeAlias = ArrayLike
 Ids: TypeAlias = NDArray[np.uint64]
 Positions: TypeAlias = NDArray[np.intp]
@@ -19,7 +19,8 @@ def as_numpy(values: Array) -> NDArray[Any]:
     if torch is not None and isinstance(values, torch.Tensor):
         tensor = values.detach().cpu()
         return np.asarray(tensor.float() if tensor.is_floating_point() else tensor)  # NumPy has no bfloat16
-    return np.asarray(values)
+    result = np.asarray(values)
+    return result.astype(np.float32) if result.dtype.name == "bfloat16" else result  # as JAX and TensorFlow give it
 
 
 def as_ids(values: Array) -> Ids:

@@ -65,7 +65,7 @@ def test_a_ranker_moves_its_embeddings_and_its_tower_together(eventually, tmp_pa
             Publisher(cluster.origin_addresses, "backfill", release="v2") as publisher,
             pytest.raises(FreshetError, match="must be paced"),
         ):
-            publisher.publish("items", [1], torch.zeros(1, 4), bulk=True)
+            publisher.publish("items", [1], torch.zeros(1, 4))
         run("release", "complete", "v2")
         run("release", "create", "v3")
         imported = Model(nn.Embedding(50, 4))

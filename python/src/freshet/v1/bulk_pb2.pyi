@@ -1,10 +1,7 @@
-import datetime
-
 from google.protobuf import duration_pb2 as _duration_pb2
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
-from collections.abc import Mapping as _Mapping
-from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+from typing import ClassVar as _ClassVar, Mapping as _Mapping, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
@@ -44,7 +41,7 @@ class ReserveResponse(_message.Message):
     live: bool
     stalled: bool
     bytes: int
-    def __init__(self, rows: _Optional[int] = ..., retry_after: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., paced_by: _Optional[str] = ..., live: bool = ..., stalled: bool = ..., bytes: _Optional[int] = ...) -> None: ...
+    def __init__(self, rows: _Optional[int] = ..., retry_after: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., paced_by: _Optional[str] = ..., live: bool = ..., stalled: bool = ..., bytes: _Optional[int] = ...) -> None: ...
 
 class LoadStatus(_message.Message):
     __slots__ = ("name", "rows", "progress", "remaining", "paced_by", "first")
@@ -60,4 +57,4 @@ class LoadStatus(_message.Message):
     remaining: _duration_pb2.Duration
     paced_by: str
     first: bool
-    def __init__(self, name: _Optional[str] = ..., rows: _Optional[int] = ..., progress: _Optional[float] = ..., remaining: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., paced_by: _Optional[str] = ..., first: bool = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., rows: _Optional[int] = ..., progress: _Optional[float] = ..., remaining: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., paced_by: _Optional[str] = ..., first: bool = ...) -> None: ...

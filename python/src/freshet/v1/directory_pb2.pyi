@@ -1,12 +1,9 @@
-import datetime
-
 from google.protobuf import duration_pb2 as _duration_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
-from collections.abc import Iterable as _Iterable, Mapping as _Mapping
-from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
@@ -119,7 +116,7 @@ class DescribeResponse(_message.Message):
     releases: _containers.RepeatedCompositeFieldContainer[Release]
     releases_revision: int
     releases_unconfirmed: bool
-    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., site: _Optional[str] = ..., cluster: _Optional[str] = ..., fingerprint: _Optional[str] = ..., cluster_id: _Optional[str] = ..., cluster_id_doubt: _Optional[str] = ..., partitions: _Optional[int] = ..., groups: _Optional[int] = ..., target: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., bound: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., tables: _Optional[_Iterable[_Union[Table, _Mapping]]] = ..., origins: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., relays: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., hosts: _Optional[_Iterable[_Union[Host, _Mapping]]] = ..., sites: _Optional[_Iterable[_Union[Site, _Mapping]]] = ..., releases: _Optional[_Iterable[_Union[Release, _Mapping]]] = ..., releases_revision: _Optional[int] = ..., releases_unconfirmed: bool = ...) -> None: ...
+    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., site: _Optional[str] = ..., cluster: _Optional[str] = ..., fingerprint: _Optional[str] = ..., cluster_id: _Optional[str] = ..., cluster_id_doubt: _Optional[str] = ..., partitions: _Optional[int] = ..., groups: _Optional[int] = ..., target: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., bound: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., tables: _Optional[_Iterable[_Union[Table, _Mapping]]] = ..., origins: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., relays: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., hosts: _Optional[_Iterable[_Union[Host, _Mapping]]] = ..., sites: _Optional[_Iterable[_Union[Site, _Mapping]]] = ..., releases: _Optional[_Iterable[_Union[Release, _Mapping]]] = ..., releases_revision: _Optional[int] = ..., releases_unconfirmed: bool = ...) -> None: ...
 
 class Release(_message.Message):
     __slots__ = ("name", "state", "live_in", "versions", "unfinished_loads", "model")

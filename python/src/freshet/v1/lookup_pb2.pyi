@@ -1,11 +1,8 @@
-import datetime
-
 from google.protobuf import duration_pb2 as _duration_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
-from collections.abc import Iterable as _Iterable, Mapping as _Mapping
-from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
@@ -39,7 +36,7 @@ class LookupResponse(_message.Message):
     good_for: _duration_pb2.Duration
     region: str
     checksum: int
-    def __init__(self, values: _Optional[bytes] = ..., versions: _Optional[_Iterable[int]] = ..., found: _Optional[_Iterable[bool]] = ..., lengths: _Optional[_Iterable[int]] = ..., host: _Optional[str] = ..., good_for: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., region: _Optional[str] = ..., checksum: _Optional[int] = ...) -> None: ...
+    def __init__(self, values: _Optional[bytes] = ..., versions: _Optional[_Iterable[int]] = ..., found: _Optional[_Iterable[bool]] = ..., lengths: _Optional[_Iterable[int]] = ..., host: _Optional[str] = ..., good_for: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., region: _Optional[str] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class LookupManyRequest(_message.Message):
     __slots__ = ("tables", "counts", "ids", "caller_time_us", "means_base", "releases_revision")
@@ -75,7 +72,7 @@ class LookupManyResponse(_message.Message):
     good_for: _duration_pb2.Duration
     region: str
     checksum: int
-    def __init__(self, values: _Optional[bytes] = ..., versions: _Optional[bytes] = ..., found: _Optional[bytes] = ..., lengths: _Optional[_Iterable[int]] = ..., host: _Optional[str] = ..., good_for: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., region: _Optional[str] = ..., checksum: _Optional[int] = ...) -> None: ...
+    def __init__(self, values: _Optional[bytes] = ..., versions: _Optional[bytes] = ..., found: _Optional[bytes] = ..., lengths: _Optional[_Iterable[int]] = ..., host: _Optional[str] = ..., good_for: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., region: _Optional[str] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
     __slots__ = ("table", "page_token", "page_size", "part", "parts", "caller_time_us", "releases_revision")
@@ -113,7 +110,7 @@ class ScanResponse(_message.Message):
     good_for: _duration_pb2.Duration
     region: str
     checksum: int
-    def __init__(self, ids: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., versions: _Optional[_Iterable[int]] = ..., lengths: _Optional[_Iterable[int]] = ..., next_page_token: _Optional[bytes] = ..., good_for: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., region: _Optional[str] = ..., checksum: _Optional[int] = ...) -> None: ...
+    def __init__(self, ids: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., versions: _Optional[_Iterable[int]] = ..., lengths: _Optional[_Iterable[int]] = ..., next_page_token: _Optional[bytes] = ..., good_for: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., region: _Optional[str] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class NotReady(_message.Message):
     __slots__ = ("host", "partition", "reason", "age", "ready_partitions", "more_ready_partitions")
@@ -129,4 +126,4 @@ class NotReady(_message.Message):
     age: _duration_pb2.Duration
     ready_partitions: _containers.RepeatedScalarFieldContainer[int]
     more_ready_partitions: bytes
-    def __init__(self, host: _Optional[str] = ..., partition: _Optional[int] = ..., reason: _Optional[str] = ..., age: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., ready_partitions: _Optional[_Iterable[int]] = ..., more_ready_partitions: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, host: _Optional[str] = ..., partition: _Optional[int] = ..., reason: _Optional[str] = ..., age: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., ready_partitions: _Optional[_Iterable[int]] = ..., more_ready_partitions: _Optional[bytes] = ...) -> None: ...

@@ -1,13 +1,10 @@
-import datetime
-
 from freshet.v1 import directory_pb2 as _directory_pb2
 from google.protobuf import duration_pb2 as _duration_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
-from collections.abc import Iterable as _Iterable, Mapping as _Mapping
-from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
@@ -268,4 +265,4 @@ class RegionHolding(_message.Message):
     current: bool
     queued_at: str
     due_in: _duration_pb2.Duration
-    def __init__(self, region: _Optional[str] = ..., relays: _Optional[_Iterable[_Union[Holding, _Mapping]]] = ..., silent: _Optional[_Iterable[str]] = ..., current: bool = ..., queued_at: _Optional[str] = ..., due_in: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+    def __init__(self, region: _Optional[str] = ..., relays: _Optional[_Iterable[_Union[Holding, _Mapping]]] = ..., silent: _Optional[_Iterable[str]] = ..., current: bool = ..., queued_at: _Optional[str] = ..., due_in: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...

@@ -1,11 +1,8 @@
-import datetime
-
 from google.protobuf import duration_pb2 as _duration_pb2
 from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
-from collections.abc import Mapping as _Mapping
-from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+from typing import ClassVar as _ClassVar, Mapping as _Mapping, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
@@ -30,7 +27,7 @@ class ReportMirrorRequest(_message.Message):
     epoch: int
     behind: _duration_pb2.Duration
     closed: bool
-    def __init__(self, writer: _Optional[str] = ..., epoch: _Optional[int] = ..., behind: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., closed: bool = ...) -> None: ...
+    def __init__(self, writer: _Optional[str] = ..., epoch: _Optional[int] = ..., behind: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., closed: bool = ...) -> None: ...
 
 class ReportMirrorResponse(_message.Message):
     __slots__ = ()
@@ -46,7 +43,7 @@ class WriterStatus(_message.Message):
     epoch: int
     published_ago: _duration_pb2.Duration
     mirror: MirrorStatus
-    def __init__(self, name: _Optional[str] = ..., epoch: _Optional[int] = ..., published_ago: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., mirror: _Optional[_Union[MirrorStatus, _Mapping]] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., epoch: _Optional[int] = ..., published_ago: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., mirror: _Optional[_Union[MirrorStatus, _Mapping]] = ...) -> None: ...
 
 class MirrorStatus(_message.Message):
     __slots__ = ("state", "behind", "reported_ago")
@@ -56,4 +53,4 @@ class MirrorStatus(_message.Message):
     state: MirrorState
     behind: _duration_pb2.Duration
     reported_ago: _duration_pb2.Duration
-    def __init__(self, state: _Optional[_Union[MirrorState, str]] = ..., behind: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., reported_ago: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+    def __init__(self, state: _Optional[_Union[MirrorState, str]] = ..., behind: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., reported_ago: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
