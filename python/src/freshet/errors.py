@@ -76,7 +76,7 @@ def distrust(error: grpc.RpcError) -> str | None:
     details = error.details() or ""
     if "CERTIFICATE_VERIFY_FAILED" in details:
         return "not trusted (CERTIFICATE_VERIFY_FAILED): use current credentials from this cluster's `freshet certs`"
-    if "Hostname Verification" in details:
+    if "Hostname Verification" in details or "is not in peer certificate" in details:  # The second is an older gRPC's.
         return (
             "its certificate names another role or region: give a Publisher origin nodes, and a Reader one region's "
             "relays. If it is from an earlier version of Freshet, run `freshet certs` again and copy the folder"

@@ -235,7 +235,7 @@ class Publisher:
                     "a signal's handler has published rows that this bulk batch had yet to send, so the batch stops "
                     f"after {first} rows: publish the rest again if you still want it"
                 )
-            self._queue(part, first, receipt, receipt._deadline)
+            self._queue(replace(part, paced=True), first, receipt, receipt._deadline)
 
         try:
             self._overtaken[receipt] = threading.get_ident(), later

@@ -2,7 +2,6 @@
 
 import time
 from collections.abc import Callable, Iterator
-from dataclasses import replace
 
 from freshet.batch import Batch
 from freshet.errors import FreshetError
@@ -24,7 +23,7 @@ def parts_with_room(batch: Batch, reserve: Callable[[ReserveRequest], ReserveRes
         bytes_granted += answer.bytes
         was_held = was_held or answer.rows < request.rows
         if answer.rows:
-            yield replace(batch.some_rows(slice(done, done + answer.rows)), paced=True)
+            yield batch.some_rows(slice(done, done + answer.rows))
             done += answer.rows
         elif answer.stalled:
             raise FreshetError(

@@ -35,4 +35,4 @@ def test_bulk_publishes_fill_a_release(eventually):
         release("complete", "v2")
         release("promote", "v2", "--when-ready")
         with Reader(cluster.relay_addresses) as reader:
-            eventually(lambda: np.array_equal(reader.lookup("users", IDS).weights(), weights))
+            eventually(lambda: np.array_equal(reader.live().lookup("users", IDS).weights(), weights))
