@@ -144,7 +144,7 @@ func (s *sender) sendAll(o *outbox, withPulse bool) error {
 	s.mayWait = true
 	defer func() { s.mayWait = false }()
 	if withPulse {
-		_ = writeFrame(s.records, nil)
+		_ = writeFrame(s.records, nil, false)
 	}
 	if err := s.encode(o.take(s)); err != nil {
 		return err
@@ -153,8 +153,14 @@ func (s *sender) sendAll(o *outbox, withPulse bool) error {
 }
 
 func (s *sender) encode(messages []group.Message) error {
-	for _, message := range messages {
-		_ = writeFrame(s.records, message.Encode())
+	burst := 0
+	for i, message := range messages {
+		burst += message.Size()
+		isContinued := i+1 < len(messages) && burst+messages[i+1].Size() <= burstBytes
+		if !isContinued {
+			burst = 0
+		}
+		_ = writeFrame(s.records, message.Encode(), isContinued)
 	}
 	return s.records.Flush()
 }

@@ -78,7 +78,7 @@ func (p *pulser) run() {
 		case <-p.arrived:
 		default:
 		}
-		if p.connection.SetDeadline(time.Now().Add(abandonedAfter)) != nil || writeFrame(p.connection, nil) != nil {
+		if p.connection.SetDeadline(time.Now().Add(abandonedAfter)) != nil || writeFrame(p.connection, nil, false) != nil {
 			return
 		}
 	}

@@ -3,7 +3,6 @@ package transport
 import (
 	"bufio"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -108,7 +107,7 @@ func (t *Transport) serveMessages(w http.ResponseWriter, _ *http.Request, from s
 	reader := bufio.NewReaderSize(pulses, recordBytes)
 	var together []group.Message
 	for {
-		frame, err := readFrame(reader)
+		frame, isContinued, err := readFrame(reader)
 		if err != nil && !errors.Is(err, errChecksum) {
 			return err
 		}
@@ -121,7 +120,7 @@ func (t *Transport) serveMessages(w http.ResponseWriter, _ *http.Request, from s
 			t.options.Log.Warn("hanging up on an origin node", "node", from, "error", err)
 			return err
 		}
-		if len(together) > 0 && !frameHasArrived(reader, connection.socket) {
+		if len(together) > 0 && !isContinued && !frameHasArrived(reader, connection.socket) {
 			t.options.Receive(from, together)
 			clear(together)
 			together = together[:0]
@@ -137,7 +136,8 @@ func frameHasArrived(reader *bufio.Reader, below *socket) bool {
 	header, _ := reader.Peek(headerBytes)
 	// The socket's last record may be cut short, and TLS adds under a hundredth to the others.
 	arrived := reader.Buffered() + max(len(below.unread)*99/100-recordBytes, 0)
-	return headerBytes+int(binary.LittleEndian.Uint32(header)) <= arrived
+	length, _ := lengthIn(header)
+	return headerBytes+int(length) <= arrived
 }
 
 func (t *Transport) serveSnapshot(w http.ResponseWriter, r *http.Request, from string) error {

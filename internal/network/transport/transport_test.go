@@ -84,15 +84,15 @@ func FuzzFrame(f *testing.F) {
 		f.Add(bytes.Repeat([]byte("payload"), length)[:length], uint(8*length))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte, bit uint) {
-		_, _ = readFrame(bytes.NewReader(payload))
+		_, _, _ = readFrame(bytes.NewReader(payload))
 		var sent bytes.Buffer
-		_ = writeFrame(&sent, [][]byte{payload[:len(payload)/2], payload[len(payload)/2:]})
+		_ = writeFrame(&sent, [][]byte{payload[:len(payload)/2], payload[len(payload)/2:]}, bit%2 == 1)
 		frame := sent.Bytes()
-		if got, err := readFrame(bytes.NewReader(frame)); err != nil || !bytes.Equal(got, payload) {
+		if got, isContinued, err := readFrame(bytes.NewReader(frame)); err != nil || isContinued != (bit%2 == 1) || !bytes.Equal(got, payload) {
 			t.Fatalf("got %q, %v", got, err)
 		}
 		frame[bit/8%uint(len(frame))] ^= 1 << (bit % 8)
-		if _, err := readFrame(bytes.NewReader(frame)); err == nil {
+		if _, _, err := readFrame(bytes.NewReader(frame)); err == nil {
 			t.Error("a flipped bit passed")
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -37,9 +38,14 @@ type Watcher struct {
 	mu      sync.Mutex
 	file    *Config
 	refusal error
-	// current is file with the releases of the catalog extendedBy, or nil if it has yet to be worked out.
-	current    *Config
-	extendedBy *catalog.Catalog
+	// current is nil if it has yet to be worked out. It is replaced under mu, and read without.
+	current atomic.Pointer[extended]
+}
+
+// extended is the file with the releases of one catalog.
+type extended struct {
+	config *Config
+	by     *catalog.Catalog
 }
 
 // Watch loads the file at path. Call Run to follow its changes.
@@ -53,12 +59,17 @@ func Watch(path string, log *slog.Logger) (*Watcher, error) {
 
 // Current returns the newest configuration that was accepted, with the tables of the releases that the origin has recorded.
 func (w *Watcher) Current() *Config {
+	if current := w.current.Load(); current != nil && current.by == w.Recorded() {
+		return current.config
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if recorded := w.Recorded(); w.current == nil || recorded != w.extendedBy {
-		w.current, w.extendedBy = w.file.withReleases(recorded), recorded
+	current, recorded := w.current.Load(), w.Recorded()
+	if current == nil || current.by != recorded {
+		current = &extended{w.file.withReleases(recorded), recorded}
+		w.current.Store(current)
 	}
-	return w.current
+	return current.config
 }
 
 // Refusal returns why the file as it stands is not in force, or nil if it is.
@@ -132,7 +143,8 @@ func (w *Watcher) reload(text []byte, apply func(*Config)) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.file, w.current, w.refusal = next, nil, nil
+	w.file, w.refusal = next, nil
+	w.current.Store(nil)
 }
 
 func (w *Watcher) refuse(err error) {

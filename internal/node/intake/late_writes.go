@@ -62,7 +62,7 @@ func sentAt(expires *freshetv1.ClockReading, lifetimeMs uint64, now time.Duratio
 	return time.Duration(min(expires.Milliseconds-min(lifetimeMs, expires.Milliseconds), uint64(now.Milliseconds()))) * time.Millisecond
 }
 
-// enqueue judges a proposal, and puts it in its group's queue. Unless it fails, the proposal is done once.
+// enqueue judges a proposal, and puts it in its group's queue. Unless it fails, the proposal is done once. The caller must request a round.
 func (s *Service) enqueue(p proposal) error {
 	g := &s.gates[p.group]
 	g.mu.Lock()
@@ -76,8 +76,11 @@ func (s *Service) enqueue(p proposal) error {
 			return err
 		}
 	}
-	s.rounds.queues[p.group].add(p)
-	s.rounds.request()
+	// No request expires for the sake of an epoch, and none holds up its stream for one.
+	isUrgent := p.joined != nil || CheckExpiry(p.expires, now+urgentWithin) != nil
+	if isFull := s.rounds.queues[p.group].add(p); isFull || isUrgent {
+		s.rounds.hurry()
+	}
 	return nil
 }
 

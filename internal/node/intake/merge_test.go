@@ -3,6 +3,7 @@ package intake
 import (
 	"errors"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,11 +24,12 @@ func TestAMergedEntryKeepsItsPartsExpiriesAndChecksums(t *testing.T) {
 	if len(taken) != 2 || len(refusals) != 1 || !errors.Is(refusals[0], errExpired) {
 		t.Fatalf("took %d, and refused with %v", len(taken), refusals)
 	}
-	if _, err := merge(taken); err != nil {
+	e := mergedEntry{proposals: taken}
+	if err := e.merge(); err != nil {
 		t.Error(err)
 	}
 	taken[1].entry[group.ChecksumBytes+1] ^= 1
-	if _, err := merge(taken); !errors.Is(err, batch.ErrDamaged) {
+	if err := e.merge(); !errors.Is(err, batch.ErrDamaged) {
 		t.Errorf("a flipped bit gave %v", err)
 	}
 }
@@ -36,7 +38,7 @@ func TestAMergedEntryKeepsItsPartsExpiriesAndChecksums(t *testing.T) {
 type recordingLog struct{ entries [][]byte }
 
 func (l *recordingLog) Propose(_ time.Duration, _ int, data []byte, done func(uint64, error)) error {
-	l.entries = append(l.entries, data)
+	l.entries = append(l.entries, slices.Clone(data))
 	done(0, nil)
 	return nil
 }
@@ -50,8 +52,8 @@ func TestAPartThatExpiresAfterItWasMergedIsRefusedAlone(t *testing.T) {
 		e.proposals = append(e.proposals, proposal{entry: group.WithChecksum([]byte{entry.KindOpen, byte(i)}), expires: readingAt(now + life), done: done})
 	}
 	var log recordingLog
-	var err error
-	if e.entry, err = merge(e.proposals); err == nil {
+	err := e.merge()
+	if err == nil {
 		err = new(Service).proposeInTime(&log, now, &e, func() {})
 	}
 	if err != nil || len(log.entries) != 1 {

@@ -13,10 +13,8 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/node/intake"
 )
-
-// maxMore is how many further requests one message may hold. An empty one takes 3 bytes on the wire, and 150 once decoded.
-const maxMore = 65_536
 
 var (
 	moreField  = new(freshetv1.PublishToGroupRequest).ProtoReflect().Descriptor().Fields().ByName("more")
@@ -33,9 +31,12 @@ func withCodec() grpc.ServerOption {
 func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
 	var field protoreflect.FieldDescriptor
 	var most int
-	switch message.(type) {
+	switch message := message.(type) {
+	case *intake.Message:
+		message.Decode(data)
+		return nil
 	case *freshetv1.PublishToGroupRequest:
-		field, most = moreField, maxMore
+		field, most = moreField, intake.MaxMore
 	case *freshetv1.RescueRequest:
 		field, most = termsField, history.MaxTerms
 	default:
@@ -43,10 +44,15 @@ func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
 	}
 	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer whole.Free()
-	if takeEach(field, whole.ReadOnlyData(), most) < 0 {
-		return fmt.Errorf("%s: a message may have at most %d: send fewer", field.Name(), most)
+	if takeEach(field, whole.ReadOnlyData(), most) >= 0 {
+		return proto.Unmarshal(whole.ReadOnlyData(), message.(proto.Message))
 	}
-	return proto.Unmarshal(whole.ReadOnlyData(), message.(proto.Message))
+	if request, isPublish := message.(*freshetv1.PublishToGroupRequest); isPublish {
+		// gRPC turns a codec's error into INTERNAL. So the intake is shown too many, and refuses them with the code that is promised.
+		request.More = make([]*freshetv1.PublishToGroupRequest, most+1)
+		return nil
+	}
+	return fmt.Errorf("%s: a message may have at most %d: send fewer", field.Name(), most)
 }
 
 // takeEach takes one from allowed for each value of a field in an encoded message, at any depth, and returns what is left.

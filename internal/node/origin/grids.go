@@ -1,14 +1,12 @@
 package origin
 
 import (
-	"slices"
 	"sync"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/grid"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/node/config"
-	"github.com/larkfeed/freshet/internal/publishing/entry"
 )
 
 // grids returns the grid that publishers should round each table to, by the table's name.
@@ -33,26 +31,6 @@ func (o *origin) describeGrids(grids map[string]grid.Grid) map[string]*freshetv1
 		}
 	}
 	return described
-}
-
-// withFlags marks the entry of a publish to a table whose precision is not exact, or that has a ttl. Where any table's
-// is auto, it marks every bulk publish too, since all tables count as load on the links.
-func (o *origin) withFlags(data []byte, request *freshetv1.PublishToGroupRequest) []byte {
-	cluster, rows := o.watcher.Current(), request.Rows
-	var flags entry.Flags
-	if request.After != 0 {
-		flags |= entry.ExactAfter
-	}
-	if table, err := cluster.Table(rows.Table); err == nil && (!table.Precision.Exact() || table.ExpiryPolicy().TTL > 0) {
-		flags |= entry.SkipUnchanged
-	}
-	if rows.Bulk && slices.ContainsFunc(cluster.Tables, isSteered) {
-		flags |= entry.Bulk
-	}
-	if flags == 0 {
-		return data
-	}
-	return entry.WithFlags(data, flags)
 }
 
 // fixedSteps remembers the coarsest step that the configuration has given each table. It is safe for concurrent use.

@@ -1,12 +1,14 @@
 package origin
 
 import (
+	"errors"
 	"testing"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/node/intake"
 )
 
 func TestEveryRequestOfAMessageIsAnsweredAndNestedOnesAreRefused(t *testing.T) {
@@ -33,5 +35,27 @@ func TestEveryRequestOfAMessageIsAnsweredAndNestedOnesAreRefused(t *testing.T) {
 	}
 	if response, err := stream.Recv(); status.Code(err) != codes.InvalidArgument {
 		t.Errorf("nested requests gave %v, %v", response, err)
+	}
+}
+
+func TestAMessageWithTooManyRequestsIsInvalid(t *testing.T) {
+	_, address := startOrigin(t)
+	service := publishService(t, address)
+	request := &freshetv1.PublishToGroupRequest{More: make([]*freshetv1.PublishToGroupRequest, intake.MaxMore+1)}
+	toNode, err := service.PublishToNode(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	toGroup, err := service.PublishToGroup(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(toNode.Send(request), toGroup.Send(request)); err != nil {
+		t.Fatal(err)
+	}
+	_, ofNode := toNode.Recv()
+	_, ofGroup := toGroup.Recv()
+	if status.Code(ofNode) != codes.InvalidArgument || status.Code(ofGroup) != codes.InvalidArgument {
+		t.Errorf("PublishToNode gave %v, and PublishToGroup %v", ofNode, ofGroup)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/node/config"
@@ -70,15 +69,7 @@ func (e *expirer) mayExpire(table config.Table) bool {
 	return table.ExpiryPolicy().TTL > 0
 }
 
-// trainedTable returns the name of the table that a request trains. It is "" for deletes, loads, rollbacks, and a release that is live nowhere.
-func trainedTable(rows *freshetv1.Rows) string {
-	if len(rows.GetIds()) == 0 || rows.Bulk || rows.Paced || rows.Rollback {
-		return ""
-	}
-	return rows.Table
-}
-
-// noteTrained takes the trainedTable of a request that has been acknowledged.
+// noteTrained takes the name of a table whose training has been acknowledged.
 func (e *expirer) noteTrained(table string) {
 	if at, hasTTL := e.trainedAt.Load(table); hasTTL {
 		at.(*atomic.Int64).Store(int64(clock.Now()))

@@ -9,11 +9,21 @@ const mergedLengthBytes = 4
 
 // Merge returns room empty bytes, and then one entry that stands for all the parts.
 func Merge(room int, parts [][]byte) []byte {
-	size := room + 1
+	return AppendMerged(make([]byte, room, room+MergedBytes(parts)), parts)
+}
+
+// MergedBytes returns the size of the entry that stands for all the parts.
+func MergedBytes(parts [][]byte) int {
+	size := 1
 	for _, part := range parts {
 		size += mergedLengthBytes + len(part)
 	}
-	entry := append(make([]byte, room, size), KindMerged)
+	return size
+}
+
+// AppendMerged is Merge onto the end of front.
+func AppendMerged(front []byte, parts [][]byte) []byte {
+	entry := append(front, KindMerged)
 	for _, part := range parts {
 		entry = binary.LittleEndian.AppendUint32(entry, uint32(len(part)))
 		entry = append(entry, part...)

@@ -64,7 +64,7 @@ func decodeHead(body []byte) (Head, error) {
 	}, nil
 }
 
-func (s Stamp) begin(kind byte, wall time.Time, h Head) ([]byte, error) {
+func (s Stamp) begin(entry []byte, kind byte, wall time.Time, h Head) ([]byte, error) {
 	switch {
 	case s == Stamp{}:
 	case s.Writer == "" || len(s.Writer) > MaxWriterBytes:
@@ -75,22 +75,27 @@ func (s Stamp) begin(kind byte, wall time.Time, h Head) ([]byte, error) {
 		return nil, errors.New("stamp.sequence: it is zero: count a writer's publishes from 1")
 	}
 	h.Second, h.Epoch, h.Sequence, h.After, h.WriterBytes = wall.Unix(), s.Epoch, s.Sequence, s.After, uint8(len(s.Writer))
-	entry := append(make([]byte, 0, 1+HeadBytes+len(s.Writer)), kind)
+	entry = append(slices.Grow(entry, 1+HeadBytes+len(s.Writer)), kind)
 	return append(h.append(entry), s.Writer...), nil
 }
 
 // EncodeOpen returns the entry that moves a writer to an epoch. With a zero stamp it only takes a version.
 func EncodeOpen(wall time.Time, stamp Stamp) ([]byte, error) {
-	return stamp.begin(KindOpen, wall, Head{})
+	return stamp.begin(nil, KindOpen, wall, Head{})
 }
 
 // EncodePublish checks a batch, and returns the entry that publishes it in a group.
 func EncodePublish(wall time.Time, stamp Stamp, b batch.Batch, shape partition.Shape, group int) ([]byte, error) {
-	return EncodePublishAfter(0, wall, stamp, b, shape, group)
+	return AppendPublish(nil, wall, stamp, b, shape, group)
 }
 
-// EncodePublishAfter is EncodePublish, with room empty bytes ahead of the entry for its checksum.
-func EncodePublishAfter(room int, wall time.Time, stamp Stamp, b batch.Batch, shape partition.Shape, group int) ([]byte, error) {
+// PublishBytes returns the size of a batch's entry, with room for WithFlags to work in place.
+func PublishBytes(stamp Stamp, b batch.Batch) int {
+	return 1 + HeadBytes + len(stamp.Writer) + 8*b.Len() + 4*len(b.Importance) + len(b.Values) + 1
+}
+
+// AppendPublish is EncodePublish onto the end of front.
+func AppendPublish(front []byte, wall time.Time, stamp Stamp, b batch.Batch, shape partition.Shape, group int) ([]byte, error) {
 	if err := b.CheckSize(); err != nil {
 		return nil, err
 	}
@@ -98,13 +103,10 @@ func EncodePublishAfter(room int, wall time.Time, stamp Stamp, b batch.Batch, sh
 		return nil, err
 	}
 	h := Head{Table: b.Table, Writes: uint32(len(b.IDs)), Deletes: uint32(len(b.Deletes)), Importances: uint32(len(b.Importance))}
-	const flagsBytes = 1 // so that WithFlags need not copy the entry
-	start, err := stamp.begin(KindPublish, wall, h)
+	entry, err := stamp.begin(slices.Grow(front, PublishBytes(stamp, b)), KindPublish, wall, h)
 	if err != nil {
 		return nil, err
 	}
-	size := room + len(start) + 8*b.Len() + 4*len(b.Importance) + len(b.Values) + flagsBytes
-	entry := append(make([]byte, room, size), start...)
 	rowsAt := len(entry)
 	for i := range b.Len() {
 		key := b.Table.Key(b.ID(i))
@@ -117,7 +119,7 @@ func EncodePublishAfter(room int, wall time.Time, stamp Stamp, b batch.Batch, sh
 		entry = binary.LittleEndian.AppendUint32(entry, math.Float32bits(importance))
 	}
 	entry = append(entry, b.Values...)
-	binary.LittleEndian.PutUint64(entry[room+fingerprintAt:], xxh3.Hash(entry[rowsAt:]))
+	binary.LittleEndian.PutUint64(entry[len(front)+fingerprintAt:], xxh3.Hash(entry[rowsAt:]))
 	return entry, nil
 }
 

@@ -158,7 +158,7 @@ func (n *Node) Receive(now time.Duration, from string, message Message) {
 
 // Propose adds an entry to a group that this node leads. Unless it returns an
 // error, done is called once: with ErrNotLeader, or with the machine's results
-// after two nodes have fsynced the entry.
+// after two nodes have fsynced the entry. The entry is copied, so the caller may use its memory again.
 func (n *Node) Propose(now time.Duration, group int, entry []byte, done func(uint64, error)) error {
 	m, err := n.leader(group)
 	if err != nil {

@@ -20,8 +20,8 @@ const (
 	// A minority of rows, such as one rank's, counts once a window of samples have grown that much
 	// and are also outsizeFactor times the largest of the span's first window of rows. A new row that catches up with the others is not.
 	outsizeFactor = 100
-	// One write in sampleEvery is sampled. So are the first freeSamples of each second, lest a slow table go unwatched.
-	sampleEvery = 512
+	// One write in SampleEvery is sampled. So are the first freeSamples of each second, lest a slow table go unwatched.
+	SampleEvery = 512
 	freeSamples = 256
 	// A dense layer is sampled in pieces of layerPieceBytes, each of which counts as a row.
 	layerPieceBytes = 128
@@ -38,7 +38,7 @@ type Jump struct {
 // baseline, so it does not matter that popular rows are larger than others, or that a load is followed by training.
 // It is not safe for concurrent use.
 type ScaleWatch struct {
-	// unsampled counts the writes since the last one in sampleEvery.
+	// unsampled counts the writes since the last one in SampleEvery.
 	unsampled int
 	// free is what is left of freeSamples in the second that began at freeSince.
 	free      int
@@ -126,6 +126,17 @@ func (w *ScaleWatch) Observe(now time.Duration, b batch.Batch, published Publish
 	return Jump{At: now, Factor: factor}, jumped
 }
 
+// Skip counts writes that Observe is not shown. Its next call makes up for their samples.
+func (w *ScaleWatch) Skip(writes int) { w.unsampled += writes }
+
+// RestsUntil returns until when only one write in SampleEvery will be sampled.
+func (w *ScaleWatch) RestsUntil() time.Duration {
+	if !w.begun || w.free > 0 {
+		return 0
+	}
+	return w.freeSince + time.Second
+}
+
 // allowance returns how many of some writes to sample.
 func (w *ScaleWatch) allowance(now time.Duration, writes int) int {
 	if !w.begun || now-w.freeSince >= time.Second {
@@ -134,8 +145,8 @@ func (w *ScaleWatch) allowance(now time.Duration, writes int) int {
 	free := min(w.free, writes, window)
 	w.free -= free
 	w.unsampled += writes
-	earned := w.unsampled / sampleEvery
-	w.unsampled %= sampleEvery
+	earned := w.unsampled / SampleEvery
+	w.unsampled %= SampleEvery
 	return min(max(free, earned), window)
 }
 
