@@ -108,3 +108,31 @@ func TestASenderHangsUpOnlyWhenAMessageGetsNoPulse(t *testing.T) {
 		t.Error("the sender still waits")
 	}
 }
+
+func TestMessagesThatLeaveTogetherAreReceivedTogether(t *testing.T) {
+	t.Parallel()
+	const count = 2000 // many reads of the socket
+	arrived := make(chan int, count)
+	mux := http.NewServeMux()
+	receiver := New(Options{Cluster: "one", ClusterID: anID, Name: "a", Log: slog.New(slog.DiscardHandler), Receive: func(_ string, messages []group.Message) {
+		arrived <- len(messages)
+	}}, mux)
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	defer receiver.Close()
+	receiver.SetPeers(map[string]string{"b": "127.0.0.1:0"})
+	sender, _ := start(t, "one", "b")
+	sender.SetPeers(map[string]string{"a": server.Listener.Addr().String()})
+	box := sender.peer("a").small
+	box.awaitConnection()
+
+	box.mu.Lock() // or a pulse could take some of them with it
+	for number := range count {
+		box.messages = append(box.messages, numbered(t, number))
+	}
+	box.mu.Unlock()
+	signal(box.wakePump)
+	if together := <-arrived; together != count {
+		t.Errorf("%d of %d came together", together, count)
+	}
+}
