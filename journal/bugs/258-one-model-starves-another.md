@@ -1,6 +1,6 @@
 # One model's layer, or its use of the origin's CPU, starves another model
 
-**Fixed in part.**
+**Fixed.**
 
 **Found by** a model that tested feeds.
 
@@ -8,8 +8,9 @@
 
 **Cause.** A lender judged every stream's age by the target of `base`.
 
-**Fix.** Each stream's age counts by its own model's target. The origin's CPU is still shared with no limit. That was seen once, on overloaded cores. No fix was tried: the intake, the groups' logs and their lanes would each have to take turns by model.
+**Fix.** Each stream's age counts by its own model's target. Models also [take turns](../taking-rows-last.md) wherever the intake makes a request wait: for a core, and for room.
+The logs and lanes take none. Under a shortage of CPU they stay short, since the intake runs last. Turns are equal and count messages, so a model with larger messages gets more rows through.
 
-**Tests.** `TestAModelIsPressedByItsOwnTarget`. `TestAFullNodeTakesTurnsAmongModels` is expected to fail, and shows only the intake's part.
+**Tests.** `TestAModelIsPressedByItsOwnTarget`. `TestAFullNodeTakesTurnsAmongModels` now drives the turns, where it drove the room for received requests, and allows a wait of 2 requests where it allowed 10. No test runs two models on a cluster that is short of CPU.
 
 **Cost.** Such a layer borrows less.

@@ -215,7 +215,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 255: [A relay with little CPU to spare falls behind, and stays there](255-relay-short-of-cpu-stays-behind.md) (open)
 - 256: [`publish(..., bulk=True)` is not paced, and nor is a salvage](256-bulk-publish-is-not-paced.md)
 - 257: [The pacer gives each region the whole of `egress`](257-pacer-gives-each-region-the-egress.md)
-- 258: [One model's layer, or its use of the origin's CPU, starves another model](258-one-model-starves-another.md) (fixed in part)
+- 258: [One model's layer, or its use of the origin's CPU, starves another model](258-one-model-starves-another.md)
 - 259: [In a mesh, a model with a short bound stays on a slow link](259-short-bound-stays-on-a-slow-link.md)
 - 260: [A busy layer keeps a host's rows past the bound](260-busy-layer-starves-a-host.md)
 - 261: [Healthy hosts of a mesh refuse](261-healthy-hosts-of-a-mesh-refuse.md) (fixed in part)
