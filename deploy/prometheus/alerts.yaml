@@ -175,6 +175,22 @@ groups:
           summary: "Too many rows of {{ $labels.table }} have outlived its ttl at once, so they are kept."
           runbook: docs/runbook.md#freshetexpiryheld
 
+      - alert: FreshetMemoryRunningOut
+        expr: min by (site, job) (freshet_memory_left_seconds > 0) < +Inf
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A node in {{ $labels.site }} will have no memory for more rows in {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#freshetmemoryrunningout
+
+      - alert: FreshetMemoryFull
+        expr: count by (site, job) (freshet_memory_left_seconds == 0)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "In {{ $labels.site }}, {{ $value }} of the nodes have no memory for more rows, and serve only until the bound."
+          runbook: docs/runbook.md#freshetmemoryfull
+
       - alert: FreshetFeedMemoryFull
         expr: sum by (site, to) (freshet_spilled_rows) > 0
         for: 1h

@@ -330,6 +330,30 @@ tests:
               runbook: docs/runbook.md#freshetexpiryheld
       - {alertname: FreshetExpiryHeld, eval_time: 7m}
 
+  - name: one host's memory runs out, and another's does not
+    interval: 1m
+    input_series:
+      - {series: 'freshet_memory_left_seconds{site="eu", job="freshet-host", instance="a"}', values: Inf Inf 3600x4 0x5}
+      - {series: 'freshet_memory_left_seconds{site="eu", job="freshet-host", instance="b"}', values: Infx12}
+    alert_rule_test:
+      - {alertname: FreshetMemoryRunningOut, eval_time: 1m}
+      - alertname: FreshetMemoryRunningOut
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: eu, job: freshet-host}
+            exp_annotations:
+              summary: "A node in eu will have no memory for more rows in 1h 0m 0s."
+              runbook: docs/runbook.md#freshetmemoryrunningout
+      - {alertname: FreshetMemoryFull, eval_time: 4m}
+      - {alertname: FreshetMemoryRunningOut, eval_time: 10m}
+      - alertname: FreshetMemoryFull
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: eu, job: freshet-host}
+            exp_annotations:
+              summary: "In eu, 1 of the nodes have no memory for more rows, and serve only until the bound."
+              runbook: docs/runbook.md#freshetmemoryfull
+
   - name: rows stay spilled, but not those of a catch-up; a certificate nears its end
     interval: 1m
     input_series:

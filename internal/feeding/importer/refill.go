@@ -211,7 +211,11 @@ func (c *relayCopy) handleFetched(host *replica.Peer, context feed.Context, mess
 	if f == nil || f.Peer != host || f.Number != message.Session {
 		return
 	}
+	_, _, before := f.rows.Rows.Size()
 	err := f.take(context, message, in.Receiver)
+	if _, _, after := f.rows.Rows.Size(); err == nil && c.Node.Outgrows(after-before) {
+		err = errors.New("this relay has no memory for more rows")
+	}
 	if err == nil && !c.Partition.Borrow(c.surplus(f, in.Receiver)) {
 		err = errors.New("feeds.memory has no room for more of its rows, so the rest will cross the link")
 	}

@@ -40,6 +40,8 @@ type Copy struct {
 	Inbound  []*Inbound
 
 	closed bool
+	// outgrown says that the copy's rows have grown while memory was short; see room.go.
+	outgrown bool
 	// retryAt is the earliest that the copy may subscribe to each peer again.
 	retryAt map[*Peer]time.Duration
 	// stalls counts the sessions from each peer that were given up since its last Progress.

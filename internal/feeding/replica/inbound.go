@@ -56,11 +56,11 @@ func (c *Copy) RemoteInbound() *Inbound {
 	return first(c.Inbound, func(in *Inbound) bool { return !in.Peer.Local() })
 }
 
-// Subscribe asks a peer for this partition, unless it has been asked already or just now.
+// Subscribe asks a peer for this partition, unless it has been asked already or just now, or the copy is full.
 // prepare, if it is not nil, may add to the session and to its request before that is sent.
 func (c *Copy) Subscribe(now time.Duration, peer *Peer, prepare func(*Inbound, *wire.Subscribe)) {
 	retryAt, tried := c.retryAt[peer]
-	if tried && now < retryAt || c.InboundFrom(peer) != nil || peer.Closed() {
+	if tried && now < retryAt || c.InboundFrom(peer) != nil || peer.Closed() || c.isFull() {
 		return
 	}
 	c.retryAt[peer] = now + retryAfter
@@ -170,6 +170,7 @@ func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, mess
 			return
 		}
 		in.noteHeard(context.Now, message)
+		defer c.stopIfOutgrown(c.rowBytes())
 		in.handle(context, incarnation, message)
 	}
 }

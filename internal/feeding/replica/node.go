@@ -56,6 +56,7 @@ type Node struct {
 	options   Options
 	hooks     Hooks
 	memory    feed.Memory
+	room      Room
 	models    atomic.Pointer[heldModels]
 	sessions  atomic.Uint64 // the last session number used
 	offer     atomic.Pointer[Offer]

@@ -2,6 +2,7 @@ package headroom
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -35,49 +36,64 @@ func (l *cachedLimit) at(now time.Duration) (uint64, error) {
 // containerLimit is guarded by lastReading.
 var containerLimit = cachedLimit{read: readContainerLimit}
 
+// pool is some memory that the process draws on: its machine's, or its container's.
+type pool struct{ free, total float64 }
+
 // lastReading is shared by the callers of one tick, since a reading takes an idle node as long as the rest of that tick.
 var lastReading struct {
 	sync.Mutex
-	bytes   float64
-	known   bool
-	expires time.Duration
+	pools []pool
+	at    time.Duration
 }
 
 const readingLasts = 100 * time.Millisecond
 
 // SpareBytes returns how much more memory the process can safely take. That is known only on Linux.
 func SpareBytes() (bytes float64, known bool) {
-	lastReading.Lock()
-	defer lastReading.Unlock()
-	if now := clock.Now(); now >= lastReading.expires {
-		lastReading.bytes, lastReading.known = readSpareBytes()
-		lastReading.expires = now + readingLasts
+	pools := poolsWithin(readingLasts)
+	if len(pools) == 0 {
+		return 0, false
 	}
-	return lastReading.bytes, lastReading.known
+	bytes = math.Inf(1)
+	for _, p := range pools {
+		bytes = min(bytes, p.free-reservedShare*p.total)
+	}
+	return max(bytes, 0), true
 }
 
-func readSpareBytes() (bytes float64, known bool) {
+// poolsWithin returns a reading that is less than some time old. It is empty if the system does not tell.
+func poolsWithin(age time.Duration) []pool {
+	lastReading.Lock()
+	defer lastReading.Unlock()
+	if now := clock.Now(); lastReading.pools == nil || now-lastReading.at >= age {
+		lastReading.pools, lastReading.at = readPools(), now
+	}
+	return lastReading.pools
+}
+
+func readPools() []pool {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0, false
+		return nil
 	}
 	machine, err := proc.Meminfo()
 	if err != nil || machine.MemAvailableBytes == nil || machine.MemTotalBytes == nil {
-		return 0, false
+		return nil
 	}
-	bytes = float64(*machine.MemAvailableBytes) - reservedShare*float64(*machine.MemTotalBytes)
-	if limit, err := containerLimit.at(clock.Now()); err == nil {
-		self, err := proc.Self()
-		if err != nil {
-			return 0, false
-		}
-		usage, err := self.Stat()
-		if err != nil {
-			return 0, false
-		}
-		bytes = min(bytes, (1-reservedShare)*float64(limit)-float64(usage.ResidentMemory()))
+	pools := []pool{{free: float64(*machine.MemAvailableBytes), total: float64(*machine.MemTotalBytes)}}
+	limit, err := containerLimit.at(clock.Now())
+	if err != nil {
+		return pools
 	}
-	return max(bytes, 0), true
+	self, err := proc.Self()
+	if err != nil {
+		return nil
+	}
+	usage, err := self.Stat()
+	if err != nil {
+		return nil
+	}
+	return append(pools, pool{free: float64(limit) - float64(usage.ResidentMemory()), total: float64(limit)})
 }
 
 // WatchSpare passes on [SpareBytes] twice a second until ctx ends, where that is known.

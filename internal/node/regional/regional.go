@@ -61,6 +61,7 @@ type Node struct {
 
 	catalog *catalogCache
 	seals   *sealSaver
+	memory  *memoryWatch
 	options Options
 	log     *slog.Logger
 	loaded  atomic.Bool
@@ -93,6 +94,8 @@ func Open(options Options) (*Node, error) {
 	if err := n.saveAddresses(); err != nil {
 		log.Warn("cannot note that the data folder was adopted", "error", err)
 	}
+	n.memory = newMemoryWatch()
+	n.Replica.SetRoom(n.memory.room)
 	n.SetHolds(options.Holds)
 	for _, p := range options.Holds {
 		n.Replica.Hold(clock.Now(), partition.BaseModel.Copy(p))
@@ -123,6 +126,7 @@ func Open(options Options) (*Node, error) {
 	}
 	options.Port.Metrics.MustRegister(n.Exchange, status.Collector{Replica: n.Replica.Node})
 	options.Port.Metrics.MustRegister(status.WrongFolderGauge(func() bool { return n.Cluster.Affiliation().Standing == clusterid.Foreign }))
+	options.Port.Metrics.MustRegister(n.memory.gauges()...)
 	registerMetrics(options.Port.Metrics, cache)
 	return n, nil
 }
@@ -139,7 +143,7 @@ func (n *Node) Monitor(trouble func() error) status.Node {
 	node := status.Node{
 		Self: n.options.Replica.Options().Self, Replica: n.Replica.Node, Exchange: n.Exchange,
 		Trouble: func() error {
-			return errors.Join(n.troubleWithLostRows(), n.Cache.Trouble(), trouble(), n.options.Port.Trouble())
+			return errors.Join(n.memory.trouble(), n.troubleWithLostRows(), n.Cache.Trouble(), trouble(), n.options.Port.Trouble())
 		},
 	}
 	n.options.Port.Metrics.MustRegister(node.Gauges(n.options.Port.Ready)...)
@@ -173,6 +177,7 @@ func (n *Node) Run(ctx context.Context) error {
 	tasks.Go(func() error { n.catalog.keepSigned(ctx); return nil })
 	tasks.Go(func() error { return n.catalog.awaitDamage(ctx) })
 	tasks.Go(func() error { n.logReadiness(ctx); return nil })
+	tasks.Go(func() error { n.watchMemory(ctx); return nil })
 	tasks.Go(func() error { headroom.Trim(ctx); return nil })
 	saverEnded := make(chan struct{})
 	go func() {

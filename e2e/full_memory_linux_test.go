@@ -1,0 +1,132 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/tool/local"
+)
+
+// limited is a cluster whose nodes each read a memory limit from a made-up cgroup, which no kernel enforces.
+type limited struct {
+	cluster
+	cgroups   string
+	publisher *client.Publisher
+	published uint64
+}
+
+func startLimited(t *testing.T) *limited {
+	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
+		t.Skip("it needs a mount namespace: ", err)
+	}
+	cgroups, plan := t.TempDir(), smallest()
+	plan.Binary, plan.Dedicated, plan.TLS = filepath.Join(cgroups, "freshet"), true, false
+	plan.Settings = "cluster: e2e\npartitions: 4\ngroups: 1\ntables: [{name: items, format: fp32, dimension: 256}]"
+	script := fmt.Sprintf("#!/bin/sh\nmkdir %[1]s/$$\nexec unshare --mount sh -c 'mount --bind %[1]s/$$ /sys/fs/cgroup && exec %[2]s \"$@\"' sh \"$@\"\n", cgroups, plainBinary)
+	if err := os.WriteFile(plan.Binary, []byte(script), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	c := start(t, plan)
+	return &limited{cluster: c, cgroups: cgroups, publisher: c.publisher("trainer")}
+}
+
+// limit returns once the node has seen its new limit.
+func (c *limited) limit(node *local.Process, bytes int) {
+	c.must(os.WriteFile(filepath.Join(c.cgroups, strconv.Itoa(node.ID()), "memory.high"), []byte(strconv.Itoa(bytes)), 0o600))
+	c.await(func() error {
+		if room := c.metric(node, "freshet_memory_room_bytes"); room > float64(bytes) || room == 0 {
+			return fmt.Errorf("%s has room for %.0f bytes", node.Name, room)
+		}
+		return nil
+	})
+}
+
+// addRows publishes new ids, a megabyte at a time.
+func (c *limited) addRows(megabytes int) {
+	for range megabytes {
+		ids := make([]uint64, 1000)
+		for i := range ids {
+			ids[i] = c.published
+			c.published++
+		}
+		_, err := c.publisher.Publish(c.ctx, client.Batch{Table: "items", IDs: ids, Values: make([]byte, 1024*len(ids))})
+		c.must(err)
+	}
+}
+
+func (c *limited) awaitAllRows(node *local.Process) {
+	c.await(func() error {
+		if held := c.metric(node, "freshet_rows"); held < float64(c.published) {
+			return fmt.Errorf("%s has %.0f of %d rows", node.Name, held, c.published)
+		}
+		return nil
+	})
+}
+
+func (c *limited) awaitWarning(node *local.Process, words string) {
+	c.await(func() error {
+		for _, warning := range c.status().Warnings {
+			if text := warning.Subject + warning.Text; strings.Contains(text, node.Name) && strings.Contains(text, words) {
+				return nil
+			}
+		}
+		return errors.New("status does not say that it " + words)
+	})
+}
+
+func (c *limited) expectPeakBelow(node *local.Process, limit int) {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.ID()))
+	c.must(err)
+	_, rest, _ := strings.Cut(string(status), "VmHWM:")
+	kibibytes, err := strconv.Atoi(strings.Fields(rest)[0])
+	c.must(err)
+	c.t.Logf("%s peaked at %d MB, with %.0f rows", node.Name, kibibytes*1024/1e6, c.metric(node, "freshet_rows"))
+	if kibibytes*1024 > limit {
+		c.t.Errorf("%s would have been killed at %d MB", node.Name, limit/1e6)
+	}
+}
+
+func TestAHostWarnsAndThenStopsTakingRowsBeforeItsMemoryLimit(t *testing.T) {
+	const limit = 200e6
+	c := startLimited(t)
+	host := c.Hosts[0]
+	c.limit(host, limit)
+	for c.metric(host, "freshet_memory_room_bytes") > 30e6 {
+		c.addRows(4)
+		c.awaitAllRows(host)
+	}
+	c.awaitWarning(host, "at their pace will last")
+
+	c.addRows(120)
+	c.awaitAllRows(c.Relays["europe"][0])
+	c.awaitWarning(host, "has no memory for more rows")
+	rows, err := c.reader("europe").Lookup(c.ctx, "items", []uint64{0})
+	if c.must(err); rows.Versions[0] == 0 {
+		t.Error("the host has lost a row that it had")
+	}
+	c.expectPeakBelow(host, limit)
+
+	c.limit(host, 10*limit)
+	c.awaitAllRows(host)
+}
+
+func TestARelayWhoseMemoryIsFullLeavesItsImportsToItsSibling(t *testing.T) {
+	const limit = 250e6
+	c := startLimited(t)
+	relay := c.Relays["europe"][0]
+	c.limit(relay, limit)
+	c.addRows(260)
+	c.awaitAllRows(c.Hosts[0])
+	c.awaitWarning(relay, "has no memory for more rows")
+	c.expectPeakBelow(relay, limit)
+
+	c.limit(relay, 10*limit)
+	c.awaitAllRows(relay)
+}

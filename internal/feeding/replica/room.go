@@ -1,0 +1,44 @@
+package replica
+
+// A node that is killed for memory serves nothing, and is killed again at each refill. One that takes no more rows
+// serves until the bound. So a copy whose rows grow while memory is short ends its sessions, and begins none until
+// the shortage is over. To its senders and its readers that is a cut. Changes that need no more memory are still taken.
+
+// Room is what a driver knows of the process's memory. Its methods are called with a copy's lock held.
+type Room interface {
+	// Take says that rows have grown by some bytes.
+	Take(bytes int64)
+	// Short reports whether they may grow no further.
+	Short() bool
+}
+
+// SetRoom comes before the node has any peer. Without it, memory is never short.
+func (n *Node) SetRoom(room Room) { n.room = room }
+
+// Outgrows takes the growth of some rows that have come from a peer, and reports whether no more may follow them.
+func (n *Node) Outgrows(bytes int64) bool {
+	if bytes <= 0 || n.room == nil {
+		return false
+	}
+	n.room.Take(bytes)
+	return n.room.Short()
+}
+
+func (c *Copy) rowBytes() int64 {
+	_, _, bytes := c.Partition.Rows.Size()
+	return bytes
+}
+
+// stopIfOutgrown follows a message, before which the rows took some bytes.
+func (c *Copy) stopIfOutgrown(before int64) {
+	if c.Node.Outgrows(c.rowBytes() - before) {
+		c.outgrown = true
+		c.unsubscribeFromAll()
+	}
+}
+
+// isFull reports whether the copy has stopped taking rows.
+func (c *Copy) isFull() bool {
+	c.outgrown = c.outgrown && c.Node.room.Short()
+	return c.outgrown
+}

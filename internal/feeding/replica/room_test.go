@@ -1,0 +1,67 @@
+package replica_test
+
+import (
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+type fixedRoom struct{ left int64 }
+
+func (r *fixedRoom) Take(bytes int64) { r.left -= bytes }
+func (r *fixedRoom) Short() bool      { return r.left <= 0 }
+
+func TestACopyTakesNoRowsPastItsRoomAndGoesOnOnceThereIsMore(t *testing.T) {
+	for _, role := range []string{"relay", "host"} {
+		t.Run(role, func(t *testing.T) {
+			c := newChain(t, "relay")
+			node, room := c.relay.Node.Node, &fixedRoom{left: 4000}
+			if role == "host" {
+				node = c.addHost("relay").Node
+			}
+			node.SetRoom(room)
+			status := func() replica.CopyStatus { return node.Copy(partition.BaseModel.Copy(0)).Status(c.now) }
+			for !room.Short() {
+				if c.step(); c.now > 10*chainTarget {
+					t.Fatal("the rows never took their room")
+				}
+			}
+			full := status()
+			c.run(3 * chainTarget)
+			if now := status(); now.Bytes != full.Bytes || now.Rows != full.Rows || now.NotReady == nil {
+				t.Errorf("it went from %d rows to %d without room, and past the bound its refusal is %v", full.Rows, now.Rows, now.NotReady)
+			}
+			room.left = 1 << 30
+			c.run(3 * chainTarget)
+			if now := status(); now.Rows <= full.Rows || now.NotReady != nil {
+				t.Errorf("with room again it has %d rows, and its refusal is %v", now.Rows, now.NotReady)
+			}
+		})
+	}
+}
+
+func TestACopyWithNoRoomTakesChangesThatNeedNone(t *testing.T) {
+	c := newChain(t, "relay")
+	host := c.addHost("relay")
+	// The cold rows that each step adds are there beforehand.
+	for id := range uint64(4 * chainTarget / chainStep) {
+		c.extra = append(c.extra, exporter.Write{Table: coldTable, Key: coldTable.Key(id + 1), Value: make([]byte, coldTable.Width())})
+	}
+	c.step()
+	written, held := len(c.extra), host.Copy(partition.BaseModel.Copy(0))
+	c.extra = nil
+	for held.Status(c.now).Rows < written+hotRows {
+		if c.step(); c.now > 2*chainTarget {
+			t.Fatal("the rows never arrived")
+		}
+	}
+	host.SetRoom(&fixedRoom{})
+	began := row.Version(c.now / chainStep)
+	c.run(3 * chainTarget / 2)
+	if status := held.Status(c.now); status.Frontier <= began || status.NotReady != nil {
+		t.Errorf("its frontier is %d, and its refusal is %v", status.Frontier, status.NotReady)
+	}
+}

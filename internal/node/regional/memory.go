@@ -1,0 +1,122 @@
+package regional
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/machine/headroom"
+)
+
+const (
+	// Growth is measured over the last growthSpan, from a sample every sampleEvery.
+	growthSpan, sampleEvery = 10 * time.Minute, 2 * time.Second
+	// A node warns once its room would last less than warnAhead, or is less than warnShare of its rows.
+	warnAhead, warnShare = 6 * time.Hour, 0.05
+)
+
+var errFull = errors.New("has no memory for more rows: a partition that grows takes no more changes, and is served until the bound. " +
+	"Raise the memory limit, or add shards")
+
+// outlook is a node's memory at one moment.
+type outlook struct {
+	// room is how many more bytes its rows may take.
+	room float64
+	// secondsLeft is how long that will last. It is infinite unless it is time to warn, and zero once memory is short.
+	secondsLeft float64
+}
+
+// growth measures how fast a node's rows grow.
+type growth struct{ samples []sample }
+
+type sample struct {
+	at    time.Duration
+	bytes float64
+}
+
+// forecast takes the size of the rows now.
+func (g *growth) forecast(now time.Duration, rows, room float64) outlook {
+	if len(g.samples) == 0 || now-g.samples[len(g.samples)-1].at >= sampleEvery {
+		g.samples = append(g.samples, sample{now, rows})
+	}
+	for len(g.samples) > 1 && now-g.samples[1].at >= growthSpan {
+		g.samples = g.samples[1:]
+	}
+	first, result := g.samples[0], outlook{room: room, secondsLeft: math.Inf(1)}
+	// While the rows could double, growth is more likely a load than a leak.
+	if rows <= first.bytes || now-first.at < sampleEvery || room > rows {
+		return result
+	}
+	if left := room / (rows - first.bytes) * (now - first.at).Seconds(); left < warnAhead.Seconds() || room < warnShare*rows {
+		result.secondsLeft = left
+	}
+	return result
+}
+
+// memoryWatch tells an operator of a node's room for rows. The copies heed that by themselves; see replica/room.go.
+type memoryWatch struct {
+	room *headroom.Room
+	last atomic.Pointer[outlook]
+}
+
+func newMemoryWatch() *memoryWatch {
+	w := &memoryWatch{room: headroom.NewRoom()}
+	w.last.Store(&outlook{room: math.Inf(1), secondsLeft: math.Inf(1)})
+	return w
+}
+
+func (w *memoryWatch) trouble() error {
+	switch last := w.last.Load(); {
+	case last.secondsLeft == 0:
+		return errFull
+	case !math.IsInf(last.secondsLeft, 1):
+		const year = 365 * 24 * 3600 // so that a Duration holds it
+		left := time.Duration(min(math.Ceil(last.secondsLeft), year)) * time.Second
+		return fmt.Errorf("has memory for only %s more of rows, which at their pace will last %v: raise the memory limit, or add shards",
+			humanize.Bytes(uint64(last.room)), left)
+	}
+	return nil
+}
+
+func (w *memoryWatch) gauges() []prometheus.Collector {
+	return []prometheus.Collector{
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "freshet_memory_room_bytes", Help: "How much more memory the rows may take; +Inf if that is not known.",
+		}, func() float64 { return w.last.Load().room }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "freshet_memory_left_seconds", Help: "How long that will last as the rows grow; +Inf until it is time to act, and 0 once there is none.",
+		}, func() float64 { return w.last.Load().secondsLeft }),
+	}
+}
+
+// watchMemory keeps the outlook up to date until ctx ends.
+func (n *Node) watchMemory(ctx context.Context) {
+	var trend growth
+	for now := range clock.Ticks(ctx, pollEvery) {
+		if n.Ready() != nil {
+			trend = growth{} // a fill is no sign of growth
+		}
+		var rows int64
+		for each := range n.Replica.Copies {
+			_, held := each.Unsaved()
+			rows += held
+		}
+		next := trend.forecast(now, float64(rows), n.memory.room.Measure())
+		if n.memory.room.Short() {
+			next.room, next.secondsLeft = 0, 0
+		}
+		switch last := n.memory.last.Swap(&next); {
+		case next.secondsLeft == 0 && last.secondsLeft != 0:
+			n.log.Error("memory is short", "reason", errFull, "rows", humanize.Bytes(uint64(rows)))
+		case next.secondsLeft != 0 && last.secondsLeft == 0:
+			n.log.Info("there is memory for more rows again")
+		}
+	}
+}
