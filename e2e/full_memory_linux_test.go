@@ -15,6 +15,7 @@ import (
 )
 
 // limited is a cluster whose nodes each read a memory limit from a made-up cgroup, which no kernel enforces.
+// A node starts with the limit that is in the folder cgroups, if any.
 type limited struct {
 	cluster
 	cgroups   string
@@ -29,7 +30,7 @@ func startLimited(t *testing.T) *limited {
 	cgroups, plan := t.TempDir(), smallest()
 	plan.Binary, plan.Dedicated, plan.TLS = filepath.Join(cgroups, "freshet"), true, false
 	plan.Settings = "cluster: e2e\npartitions: 4\ngroups: 1\ntables: [{name: items, format: fp32, dimension: 256}]"
-	script := fmt.Sprintf("#!/bin/sh\nmkdir %[1]s/$$\nexec unshare --mount sh -c 'mount --bind %[1]s/$$ /sys/fs/cgroup && exec %[2]s \"$@\"' sh \"$@\"\n", cgroups, plainBinary)
+	script := fmt.Sprintf("#!/bin/sh\nmkdir %[1]s/$$\ncp %[1]s/memory.high %[1]s/$$ 2>/dev/null\nexec unshare --mount sh -c 'mount --bind %[1]s/$$ /sys/fs/cgroup && exec %[2]s \"$@\"' sh \"$@\"\n", cgroups, plainBinary)
 	if err := os.WriteFile(plan.Binary, []byte(script), 0o700); err != nil {
 		t.Fatal(err)
 	}
@@ -129,4 +130,32 @@ func TestARelayWhoseMemoryIsFullLeavesItsImportsToItsSibling(t *testing.T) {
 
 	c.limit(relay, 10*limit)
 	c.awaitAllRows(relay)
+}
+
+func TestAHostWhoseSavedRowsDoNotFitWaitsAndKeepsThem(t *testing.T) {
+	const limit = 150e6
+	c := startLimited(t)
+	host := c.Hosts[0]
+	c.addRows(160)
+	c.awaitAllRows(host)
+	c.must(host.Stop())
+	c.must(os.WriteFile(filepath.Join(c.cgroups, "memory.high"), []byte(strconv.Itoa(limit)), 0o600))
+	startAndAwaitRefusal := func() {
+		c.must(host.Start())
+		c.await(func() error {
+			if _, err := c.fetch(host, "/readyz"); err == nil || !strings.Contains(err.Error(), "no memory to load") {
+				return fmt.Errorf("its readiness is %w", err)
+			}
+			return nil
+		})
+		c.expectPeakBelow(host, limit)
+	}
+	startAndAwaitRefusal()
+	c.must(host.Stop())
+	startAndAwaitRefusal() // so the stop has left the files alone
+	c.limit(host, 10*limit)
+	c.awaitAllRows(host)
+	if log := host.Log(1000); strings.Contains(log, "discarded") {
+		t.Errorf("a checkpoint was given up:\n%s", log)
+	}
 }

@@ -23,6 +23,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Guards](guards.md)
 - [Expiry](expiry.md)
 - [Logs that never block](logs-that-never-block.md)
+- [Names, silent addresses and firewalls](names-and-networks.md)
+- [A node stops before its memory does](a-node-stops-before-its-memory.md)
 - [Running on Kubernetes](running-on-kubernetes.md)
 - [A set for each node](a-set-for-each-node.md)
 - [Warning before the bound, and of a dead rank](warning-before-the-bound.md)

@@ -333,8 +333,8 @@ tests:
   - name: one host's memory runs out, and another's does not
     interval: 1m
     input_series:
-      - {series: 'freshet_memory_left_seconds{site="eu", job="freshet-host", instance="a"}', values: Inf Inf 3600x4 0x5}
-      - {series: 'freshet_memory_left_seconds{site="eu", job="freshet-host", instance="b"}', values: Infx12}
+      - {series: 'freshet_memory_left_seconds{site="eu", job="freshet-host", instance="a"}', values: Inf Inf 3600x3 0x4}
+      - {series: 'freshet_memory_left_seconds{site="eu", job="freshet-host", instance="b"}', values: Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf}
     alert_rule_test:
       - {alertname: FreshetMemoryRunningOut, eval_time: 1m}
       - alertname: FreshetMemoryRunningOut

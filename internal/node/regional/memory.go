@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/machine/headroom"
+	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 )
 
 const (
@@ -119,4 +121,38 @@ func (n *Node) watchMemory(ctx context.Context) {
 			n.log.Info("there is memory for more rows again")
 		}
 	}
+}
+
+var errNoRoomToLoad = errors.New("has no memory to load the rest of its checkpoints: raise the memory limit, or give it a smaller shard")
+
+// roomyCopy is a copy whose loading waits while memory is short, until ctx ends.
+type roomyCopy struct {
+	pacedCopy
+	ctx  context.Context
+	room *headroom.Room
+}
+
+func (c roomyCopy) Load(now time.Duration, from io.Reader) error {
+	err := c.pacedCopy.Load(now, roomyReader{from, c.ctx, c.room})
+	if err != nil && c.ctx.Err() != nil {
+		return checkpoint.ErrLoadAbandoned // any other error would have the file taken for damaged
+	}
+	return err
+}
+
+type roomyReader struct {
+	io.Reader
+	ctx  context.Context
+	room *headroom.Room
+}
+
+func (r roomyReader) Read(into []byte) (int, error) {
+	for r.room.Short() {
+		if !clock.Sleep(r.ctx, pollEvery) {
+			return 0, r.ctx.Err()
+		}
+	}
+	count, err := r.Reader.Read(into)
+	r.room.Take(int64(count))
+	return count, err
 }

@@ -155,6 +155,9 @@ func (n *Node) Ready() error {
 	if err := n.unreadMarks.Load(); err != nil {
 		return *err
 	}
+	if !n.loaded.Load() && n.memory.room.Short() {
+		return errNoRoomToLoad
+	}
 	if !n.loaded.Load() {
 		return errLoading
 	}
@@ -167,6 +170,11 @@ func (n *Node) Ready() error {
 // Run loads the checkpoints, and only then connects, so that peers send no
 // more than the disk lacks. When ctx ends it disconnects and saves what has changed.
 func (n *Node) Run(ctx context.Context) error {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	watching.Go(func() { n.watchMemory(ctx) })
 	n.load(ctx)
 	if ctx.Err() != nil {
 		return nil
@@ -177,7 +185,6 @@ func (n *Node) Run(ctx context.Context) error {
 	tasks.Go(func() error { n.catalog.keepSigned(ctx); return nil })
 	tasks.Go(func() error { return n.catalog.awaitDamage(ctx) })
 	tasks.Go(func() error { n.logReadiness(ctx); return nil })
-	tasks.Go(func() error { n.watchMemory(ctx); return nil })
 	tasks.Go(func() error { headroom.Trim(ctx); return nil })
 	saverEnded := make(chan struct{})
 	go func() {

@@ -72,7 +72,7 @@ func (n *Node) load(ctx context.Context) {
 	for _, id := range n.held() {
 		loads.Go(func() error {
 			if ctx.Err() == nil {
-				n.Cache.Load(clock.Now(), id, pacedCopy{n.Replica.Copy(id), n.options.Pacer})
+				n.Cache.Load(clock.Now(), id, roomyCopy{pacedCopy{n.Replica.Copy(id), n.options.Pacer}, ctx, n.memory.room})
 			}
 			return ctx.Err()
 		})

@@ -76,7 +76,9 @@ type file struct {
 	expired bool
 	// kept says that Keep was called since the last Expire, which then leaves the file alone.
 	kept bool
-	log  logging
+	// expendable says that the last Expire would have removed the file, had that been out of date.
+	expendable bool
+	log        logging
 	// resume opens the log from where the load ended. It is nil if the copy is not just what the disk holds.
 	resume func() (*logWriter, error)
 }
@@ -179,6 +181,9 @@ func (c *Cache) sortedFiles() []*file {
 	return slices.SortedFunc(maps.Values(c.files), func(a, b *file) int { return a.copyID.Compare(b.copyID) })
 }
 
+// ErrLoadAbandoned is for a copy's Load to return if the node is stopping. The file is then left alone, and never replaced by this Cache.
+var ErrLoadAbandoned = errors.New("the load was abandoned")
+
 // Load fills a copy from its checkpoint, if there is a whole one, and from that checkpoint's log.
 func (c *Cache) Load(now time.Duration, copyID partition.CopyID, copy Copy) {
 	f := &file{name: fileName(copyID), copyID: copyID, copy: copy, schedule: schedule{last: now}}
@@ -190,6 +195,8 @@ func (c *Cache) Load(now time.Duration, copyID partition.CopyID, copy Copy) {
 	switch {
 	case err == nil:
 		c.replay(now, f)
+	case errors.Is(err, ErrLoadAbandoned):
+		return
 	case Unreadable(err):
 		c.keepUnreadable(f, err)
 	case !errors.Is(err, fs.ErrNotExist):
@@ -254,26 +261,35 @@ func (c *Cache) Expire(now time.Duration) {
 	for _, f := range c.held() {
 		f.copy.Saved(math.MaxUint64)
 		changed, held := f.copy.Unsaved()
-		if !f.expired && !f.withoutID && !f.kept && f.outdated(now, c.target, changed, held) {
-			c.removeLogs(f)
-			err := c.folder.Remove(f.name)
-			f.expired = err == nil || errors.Is(err, fs.ErrNotExist)
+		f.expendable = !f.withoutID && !f.kept
+		if !f.expired && f.expendable && f.outdated(now, c.target, changed, held) {
+			c.expire(f)
 		}
 		f.kept = false
 	}
 }
 
+func (c *Cache) expire(f *file) {
+	c.removeLogs(f)
+	err := c.folder.Remove(f.name)
+	f.expired = err == nil || errors.Is(err, fs.ErrNotExist)
+}
+
 // SaveAll saves every partition that has changed, for a clean stop.
 // If the node is killed meanwhile, each partition has its new file or the file that it had.
+// But a file that Expire may remove gives way to the new one, if the disk has no room for both.
 func (c *Cache) SaveAll() {
 	// The logs come first, since that is quick, and then nothing is lost if the checkpoints are cut short.
 	for _, f := range c.held() {
 		c.finishLog(f)
 	}
 	for _, f := range c.held() {
-		changed, _ := f.copy.Unsaved()
+		changed, held := f.copy.Unsaved()
 		if changed == 0 && f.failure == nil && !f.expired {
 			continue
+		}
+		if free, err := c.folder.Free(); err == nil && free < held && f.expendable && !f.kept && !f.expired {
+			c.expire(f)
 		}
 		if c.save(f) {
 			c.removeLogs(f)
