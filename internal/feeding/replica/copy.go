@@ -154,6 +154,7 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *Offer) {
 	c.tickHealth(now)
 	c.endNeedless()
 	c.sweepTombstones(now)
+	c.compact(now)
 	c.settle(now)
 	c.Partition.Step(now)
 }

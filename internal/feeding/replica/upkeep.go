@@ -24,6 +24,8 @@ type upkeep struct {
 	stillSince time.Duration
 
 	nextSettle time.Duration
+	// nextCompaction is when to look for a sparse table again.
+	nextCompaction time.Duration
 
 	sampledCeiling ceilingSample
 }
@@ -54,6 +56,14 @@ func (c *Copy) settle(now time.Duration) {
 		c.upkeep.nextSettle = now + c.Options.Target/settlesPerTarget
 		c.partialLayer.Expire(c.Partition.Rows.Frontier)
 		c.Partition.Settle(c.Partition.Timeline.VersionAt(now - c.Options.Target))
+	}
+}
+
+// compact gives back the memory of deleted rows on a plain host, one step a tick.
+func (c *Copy) compact(now time.Duration) {
+	const looksPerTarget = 10
+	if c.Node.hooks.RowsOnlyInMemory && now >= c.upkeep.nextCompaction && !c.Partition.Compact() {
+		c.upkeep.nextCompaction = now + c.Options.Target/looksPerTarget
 	}
 }
 

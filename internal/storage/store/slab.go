@@ -135,7 +135,7 @@ func (s *Slab) filled() int {
 // Len returns a number above that of every record.
 func (s *Slab) Len() uint32 { return s.issued }
 
-// Truncate forgets the records from end on, and returns their memory. Free must never have been called.
+// Truncate forgets the records from end on, and returns their memory. The list of free records must be empty.
 func (s *Slab) Truncate(end uint32) {
 	if end == 0 {
 		s.Close()

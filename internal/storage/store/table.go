@@ -25,7 +25,7 @@ const (
 )
 
 // Slot is where a row lives. Slots are dense from zero, so they can index
-// other state about a row. A row keeps its slot until Remove frees it for reuse.
+// other state about a row. A row keeps its slot until Remove frees it for reuse, or Compact moves it.
 type Slot uint32
 
 // Table is a set of rows, tombstones included.
@@ -43,6 +43,8 @@ type Table struct {
 	restamped, restampedCopy row.Version
 	// writes counts the changes to rows.
 	writes uint64
+	// compactFrom is how far a Compact that is under way has filled the free slots, or zero.
+	compactFrom Slot
 	// layers holds a dense table's values, by slot. They are replaced and
 	// never written to, so a reader may keep one after it lets go of its lock.
 	layers     [][]byte
