@@ -26,6 +26,19 @@ A relay's refill from a host is cut short by the same rule. Loading a checkpoint
 The time left is the room over the rows' growth in the last 10 minutes. A node warns under 6 hours, or with room for under a twentieth more rows, which gives slow growth days of notice.
 It does not warn while its rows could double. A share of the limit was the first idea, but on a shared machine that is the neighbours' doing, and every first load would have warned.
 
+## The memory of deleted rows
+
+A slab kept its peak. With 90% of one table deleted and as many rows put into another, a host grew from 264 to 453 MB.
+
+| option | verdict |
+|---|---|
+| Return the pages that have only free slots | Worked out, not built: scattered deletes of 90% empty 60% of the pages at 1 KB a row, and 19% at 276 bytes |
+| One slab for all tables of a width | Slots are dense for each table, and index much else |
+| **Move the last rows into the free slots, and cut the slab's end off** | Chosen, for plain hosts |
+
+A step moves at most 1 MB under the lock, once an eighth of a table's slots are free. It begins only after the tombstones have gone, two bounds after the deletes.
+Backlogs and logs name rows by slot, so a copy that has feeds does not compact. A relay or origin node gets that memory back only by a restart, which loads its rows densely. The index keeps its peak everywhere, at 10 bytes a row.
+
 ## A disk with room for one save
 
 A host keeps the file of its last stop until it is out of date. A second stop before then needed room for both, which with one partition a host is twice what the manual asks for.

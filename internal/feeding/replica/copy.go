@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/feed"
@@ -32,6 +33,8 @@ type Copy struct {
 	// backlogTurn does the same for sessions inside the site that want turn after turn, as in a first load.
 	// However many hosts ask for all rows, an import or a host that keeps up waits for only one of them.
 	backlogTurn sync.Mutex
+	// saves counts the calls of Save that are under way.
+	saves atomic.Int32
 
 	sync.RWMutex
 	Contents

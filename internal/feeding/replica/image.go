@@ -14,6 +14,8 @@ import (
 
 // Save writes an image while rows go on changing, and returns its frontier.
 func (c *Copy) Save(w io.Writer) (row.Version, error) {
+	c.saves.Add(1)
+	defer c.saves.Add(-1)
 	c.Lock()
 	rows := c.BeginSave()
 	c.Unlock()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
@@ -62,7 +63,15 @@ func (c *Copy) settle(now time.Duration) {
 // compact gives back the memory of deleted rows on a plain host, one step a tick.
 func (c *Copy) compact(now time.Duration) {
 	const looksPerTarget = 10
-	if c.Node.hooks.RowsOnlyInMemory && now >= c.upkeep.nextCompaction && !c.Partition.Compact() {
+	if !c.Node.hooks.RowsOnlyInMemory || now < c.upkeep.nextCompaction {
+		return
+	}
+	// Saves, sweeps, comparisons and verifications go through the rows over many turns of the lock.
+	comparing := slices.ContainsFunc(c.Inbound, func(in *Inbound) bool { return in.Receiver.State() != feed.CaughtUp || in.Receiver.Verifying() })
+	if c.saves.Load() > 0 || c.upkeep.sweeping || comparing {
+		return
+	}
+	if !c.Partition.Compact() {
 		c.upkeep.nextCompaction = now + c.Options.Target/looksPerTarget
 	}
 }
