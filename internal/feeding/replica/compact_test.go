@@ -6,14 +6,29 @@ import (
 	"testing"
 
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestAHostGivesBackTheMemoryOfDeletedRows(t *testing.T) {
+	c := newChain(t, "relay")
+	expectMemoryBack(t, c, c.addHost("relay").Node)
+}
+
+func TestARelayGivesBackTheMemoryOfDeletedRows(t *testing.T) {
+	if knownbug.StillFails(t, "a tenth of the rows take") {
+		return
+	}
+	c := newChain(t, "relay")
+	c.addHost("relay")
+	expectMemoryBack(t, c, c.relay.Node.Node)
+}
+
+func expectMemoryBack(t *testing.T, c *chain, node *replica.Node) {
 	const rows = 500
-	c, old := newChain(t, "relay"), row.NewTable("old", row.FP32, 256)
-	host := c.addHost("relay").Copy(partition.BaseModel.Copy(0))
+	old, held := row.NewTable("old", row.FP32, 256), node.Copy(partition.BaseModel.Copy(0))
 	commit := func(value func(id uint64) []byte) {
 		for id := range uint64(rows) {
 			c.extra = append(c.extra, exporter.Write{Table: old, Key: old.Key(id), Value: value(id)})
@@ -21,7 +36,7 @@ func TestAHostGivesBackTheMemoryOfDeletedRows(t *testing.T) {
 		c.step()
 		c.extra = nil
 		for range 6 {
-			host.Saved(math.MaxUint64) // as its driver does
+			held.Saved(math.MaxUint64) // as its driver does
 			c.run(chainTarget)
 		}
 	}
@@ -32,13 +47,13 @@ func TestAHostGivesBackTheMemoryOfDeletedRows(t *testing.T) {
 		return bytes.Repeat([]byte{byte(id / 10)}, old.Width())
 	}
 	commit(func(uint64) []byte { return make([]byte, old.Width()) })
-	before := host.Partition.Rows.Existing(old).Bytes()
+	before := held.Partition.Rows.Existing(old).Bytes()
 	commit(kept)
-	if after := host.Partition.Rows.Existing(old).Bytes(); after > before/5 {
+	if after := held.Partition.Rows.Existing(old).Bytes(); after > before/5 {
 		t.Errorf("a tenth of the rows take %d bytes, and all took %d", after, before)
 	}
 	for id := range uint64(rows) {
-		host.Read(old, old.Key(id), func(r row.Row) {
+		held.Read(old, old.Key(id), func(r row.Row) {
 			if !bytes.Equal(r.Value, kept(id)) {
 				t.Fatalf("row %d is wrong", id)
 			}

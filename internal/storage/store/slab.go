@@ -193,7 +193,7 @@ func (s *Slab) Retire(number uint32) {
 // At returns an allocated record.
 func (s *Slab) At(number uint32) []byte { return s.record(number)[:s.width:s.width] }
 
-// Bytes returns the memory that the slab occupies: that of the most records it has held.
+// Bytes returns the memory that the slab occupies: that of the most records it has held since any Truncate.
 func (s *Slab) Bytes() int64 { return int64(s.issued) * int64(s.stride) }
 
 // Close empties the slab. No record may be used afterwards.
