@@ -99,10 +99,8 @@ func TestAHostWarnsAndThenStopsTakingRowsBeforeItsMemoryLimit(t *testing.T) {
 	c := startLimited(t)
 	host := c.Hosts[0]
 	c.limit(host, limit)
-	for c.metric(host, "freshet_memory_room_bytes") > 30e6 {
-		c.addRows(4)
-		c.awaitAllRows(host)
-	}
+	c.addRows(int(0.6 * c.metric(host, "freshet_memory_room_bytes") / 1e6))
+	c.awaitAllRows(host)
 	c.awaitWarning(host, "at their pace will last")
 
 	c.addRows(120)

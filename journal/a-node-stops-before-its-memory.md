@@ -21,6 +21,8 @@ A shortage ends only with a quarter of the margin to spare, or each collection o
 
 A relay's refill from a host is cut short by the same rule. Loading a checkpoint waits, and a stop meanwhile leaves the file alone: any other error from a load has it discarded as damaged.
 
+Under a limit of 200 MB a host peaked at 160 MB, and under 250 MB a relay at 211 MB, while its sibling fed the host. Each caught up once its limit was raised.
+
 ## The warning
 
 The time left is the room over the rows' growth in the last 10 minutes. A node warns under 6 hours, or with room for under a twentieth more rows, which gives slow growth days of notice.
@@ -36,7 +38,7 @@ A slab kept its peak. With 90% of one table deleted and as many rows put into an
 | One slab for all tables of a width | Slots are dense for each table, and index much else |
 | **Move the last rows into the free slots, and cut the slab's end off** | Chosen, for plain hosts |
 
-A step moves at most 1 MB under the lock, once an eighth of a table's slots are free. It begins only after the tombstones have gone, two bounds after the deletes.
+The same host now falls from 262 to 67 MB after the deletes. A step moves at most 1 MB under the lock, once an eighth of a table's slots are free. It begins only after the tombstones have gone, two bounds after the deletes.
 Backlogs and logs name rows by slot, so a copy that has feeds does not compact. A relay or origin node gets that memory back only by a restart, which loads its rows densely. The index keeps its peak everywhere, at 10 bytes a row.
 
 ## A disk with room for one save
