@@ -33,8 +33,8 @@ type progressWatch struct {
 	// ackedAt is the last reading that found a new acknowledgement or nothing in flight,
 	// and heardAt the last that found new bytes from the far end.
 	ackedAt, heardAt time.Duration
-	// held is for [Flow.Held].
-	held time.Duration
+	// held is for [Flow.Held], and unused for [Flow.Unused].
+	held, unused time.Duration
 }
 
 // TakeProgress returns what the flow has achieved since the last call.
@@ -49,6 +49,9 @@ func (f *Flow) TakeProgress() Progress {
 func (f *Flow) Held() (held time.Duration, resentBytes int64) {
 	return f.watch.held, int64(f.meter.last.Resent) * int64(f.meter.segment())
 }
+
+// Unused returns for how long in all the network would have taken more, and the flow's own process neither gave it any nor asked to.
+func (f *Flow) Unused() time.Duration { return f.watch.unused }
 
 // noteProgress must see the counters before the meter does. It takes the flow
 // to have been in its present state since the last reading.
@@ -77,6 +80,9 @@ func (f *Flow) noteProgress(counters Counters) {
 	stalled := blocked || now-min(watch.ackedAt, watch.heardAt) > quietLimit
 	if f.waiting && !blocked && now-watch.ackedAt <= quietLimit {
 		watch.held += elapsed
+	}
+	if !stalled && !f.waiting && before.Unsent == 0 {
+		watch.unused += elapsed
 	}
 	if stalled {
 		watch.Stalled += elapsed

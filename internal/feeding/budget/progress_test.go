@@ -42,11 +42,14 @@ func TestProgressTellsAFullLinkFromAStalledOne(t *testing.T) {
 				return flow.TakeProgress()
 			}
 			run(2 * time.Second)
-			before := counters.Acked
+			before, unused := counters.Acked, flow.Unused()
 			got := run(time.Second)
 			want := budget.Progress{Open: time.Second, Delivered: counters.Acked - before, Waiting: c.waiting, Stalled: c.stalled}
 			if got != want {
 				t.Errorf("got %+v, want %+v", got, want)
+			}
+			if unused = flow.Unused() - unused; unused != time.Second-c.waiting {
+				t.Errorf("the process left the connection unused for %v", unused)
 			}
 		})
 	}

@@ -45,9 +45,12 @@ func (j *Judge) mayBeTheCause(now time.Duration, r, other *record) bool {
 	return foundSick(r) || troubled(r) && !troubled(other)
 }
 
-// sharedShortageExplains reports whether an accusation may only mean that both relays are short of CPU.
+// sharedShortageExplains reports whether an accusation may only mean that both relays are short of CPU, or would be with the same work.
 // A cut that lasts is not explained so, and pauses are not if the witness has long had none.
 func (j *Judge) sharedShortageExplains(now time.Duration, evidence Evidence, r, witness *record) bool {
+	if evidence.Cause != Paused && !evidence.Total && r.busyBeside(witness) {
+		return true
+	}
 	if !r.slowdown().SharedWith(witness.slowdown()) {
 		return false
 	}
@@ -67,6 +70,11 @@ func (j *Judge) heldUpByOverload(now time.Duration, a, b *record) bool {
 // The relay that has the work then stalls for long, and a move would begin its comparisons again. A fault that makes a region stale is not excused so.
 func catchingUpOnBusyCores(r, witness *record) bool {
 	return max(r.lastReady, witness.lastReady) < r.lastWell && r.slowdown().SharedWith(witness.slowdown())
+}
+
+// busyBeside reports whether a relay is short of CPU only because of its work; see [Process.BusyBeside].
+func (r *record) busyBeside(witness *record) bool {
+	return r.connection.Report.Process.BusyBeside(witness.connection.Report.Process)
 }
 
 func (r *record) slowdown() Slowdown { return r.connection.Report.Process.Slowdown }
@@ -127,6 +135,10 @@ func (j *Judge) shortfall(now time.Duration, r *record) (Evidence, bool) {
 		if j.shaky(now, witness) && min(now-r.lastSound, now-witness.lastAiling) < 2*j.symptomTimeout {
 			continue
 		}
+		// Being busy explains any slowness, but no lost packets.
+		if r.busyBeside(witness) && now-r.lastHeavyLoss > j.symptomTimeout && !r.connection.Reading.losesAll() {
+			continue
+		}
 		// On a link that is a little too slow, TCP can starve one connection for seconds while another does well.
 		// But the link's queue then overflows, and that costs the witness packets too. Then only a gross and long failure counts.
 		// So it does if both relays are short of CPU. If only this one is, that is the likelier cause, whatever the link loses.
@@ -140,7 +152,7 @@ func (j *Judge) shortfall(now time.Duration, r *record) (Evidence, bool) {
 		if overloaded && catchingUpOnBusyCores(r, witness) && !r.longStarved.Lasts() {
 			continue
 		}
-		own, other := r.connection.Reading, witness.connection.Reading
+		own, other := r.connection.Reading.ofRemote(), witness.connection.Reading
 		if witness.state != Sick && witness.carrying.Lasts() && witness.connection.carrying() && (aloneShortOfCPU || linkIsSound(own, other)) {
 			return Evidence{Cause: SlowToReceive, Witness: witness.name, Share: own.Share(), WitnessShare: other.Share()}, true
 		}

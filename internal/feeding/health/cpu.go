@@ -2,6 +2,7 @@ package health
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -24,6 +25,23 @@ func (s Slowdown) SharedWith(other Slowdown) bool { return s > 0 && other > 0 &&
 // FarExceeds reports whether this node is much shorter of CPU than another.
 func (s Slowdown) FarExceeds(other Slowdown) bool { return s >= muchSlower*max(other, 1) }
 
+// BusyBeside reports whether a relay is short of CPU though it gets as much as a sibling uses. It is then only busy.
+// Nothing shows that the sibling would get any more, so moving the work would only begin its comparisons again.
+//
+// One whose machine starves it gets less than its sibling, or waits for a core far longer than its own work could make it.
+func (p Process) BusyBeside(sibling Process) bool {
+	return p.Slowdown > 0 && p.Cores > 0 && p.Cores*reportedCoresChange >= sibling.Cores && !p.Slowdown.FarExceeds(sibling.Slowdown)
+}
+
+// Told returns what a relay reports of its process, given its connections to its siblings.
+func (p Process) Told(siblings []Peer) Process {
+	isShort := func(peer Peer) bool { return peer.Report != nil && peer.Report.Process.Slowdown > 0 }
+	if p.Slowdown == 0 && !slices.ContainsFunc(siblings, isShort) {
+		p.Cores = 0
+	}
+	return p
+}
+
 const (
 	// cpuOver is about how far back a wait for a core counts.
 	cpuOver = 5 * time.Second
@@ -35,6 +53,8 @@ const (
 	saturated = 0.85
 	// A slowdown is reported anew only when it has changed by this factor, since each change is sent to every peer.
 	reportedChange = 1.25
+	// So are the cores that it keeps busy.
+	reportedCoresChange = 1.1
 )
 
 // CPUUse works out a process's Slowdown. The zero value is ready to use.
@@ -44,7 +64,11 @@ type CPUUse struct {
 	// running and waiting are the mean numbers of threads that have lately done so.
 	running, waiting float64
 	slowdown         Slowdown
+	cores            float32
 }
+
+// Cores returns about how many cores the process has lately kept busy.
+func (u *CPUUse) Cores() float32 { return u.cores }
 
 // Observe takes the time for which the process's threads have run, and have waited for a core,
 // since the last call, and the number of cores that it may use. Call it about once a second.
@@ -58,6 +82,9 @@ func (u *CPUUse) Observe(now, ran, waited time.Duration, cores int) Slowdown {
 	u.running = kept*u.running + (1-kept)*float64(ran)/float64(elapsed)
 	u.waiting = kept*u.waiting + (1-kept)*float64(waited)/float64(elapsed)
 
+	if running := float32(u.running); running > u.cores*reportedCoresChange || running < u.cores/reportedCoresChange {
+		u.cores = running
+	}
 	measured := Slowdown(1 + max(u.waiting-idleWaiting, 0)/(u.running+idleRunning))
 	if u.running >= saturated*float64(cores) {
 		measured = max(measured, 2)

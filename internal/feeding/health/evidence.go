@@ -72,15 +72,20 @@ const (
 	strayLoss = 0.005
 )
 
-// failing reports whether too little gets through a connection between sites.
-func (p *Peer) failing() bool {
-	if p.Reading.slowOnPurpose() {
+// failing reports whether the remote of a connection between sites takes in too little of what it is offered.
+func (p *Peer) failing() bool { return p.fallsShort(p.Reading.ofRemote()) }
+
+// slow reports whether too little gets through it, whichever end is the cause.
+func (p *Peer) slow() bool { return p.fallsShort(p.Reading) }
+
+func (p *Peer) fallsShort(reading Reading) bool {
+	if reading.slowOnPurpose() {
 		return false
 	}
 	if p.Late {
-		return p.Reading.Share() < failingShareIfLate
+		return reading.Share() < failingShareIfLate
 	}
-	return p.Reading.Share() < failingShare
+	return reading.Share() < failingShare
 }
 
 // starvation is the severity of [record.starved], which is already at some level.
@@ -89,7 +94,7 @@ func starvation(connection *Peer, level float64) float64 {
 	if connection == nil || connection.Reading.Silent {
 		return Unclear
 	}
-	switch reading := connection.Reading; {
+	switch reading := connection.Reading.ofRemote(); {
 	case reading.Share() < starvedShare || reading.Retransmitted > 2*HeavyLoss*reading.Sent:
 		return Present
 	case reading.Confirmed:
@@ -150,9 +155,9 @@ func SendsSlowly(remoteRelays []Peer) bool {
 	for _, peer := range remoteRelays {
 		switch {
 		case peer.Report == nil || peer.Reading.Silent:
-		case peer.failing() && firstSite == "":
+		case peer.slow() && firstSite == "":
 			firstSite = peer.Site
-		case peer.failing():
+		case peer.slow():
 			twoSites = twoSites || peer.Site != firstSite
 		case peer.Reading.Backlogged:
 			return false

@@ -190,7 +190,7 @@ func (j *Judge) observe(now time.Duration, r *record, connection *Peer) {
 	case connection == nil || connection.Reading.Silent: // a dead relay is not a sick one
 		r.lastSilent = now
 		r.failing.Observe(now, Unclear)
-	case connection.failing() && connection.Reading.Share() >= failingShare:
+	case connection.failing() && connection.Reading.ofRemote().Share() >= failingShare:
 		r.failing.Observe(now, Present/5) // a small shortfall takes long to do harm
 	case connection.failing():
 		r.failing.Observe(now, Present)

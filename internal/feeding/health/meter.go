@@ -59,6 +59,12 @@ type Meter struct {
 	remoteHeldUntil time.Duration
 	// resentAtEcho is what resent was when confirmed last rose.
 	resentAtEcho int64
+
+	// unused is the total last given to Unused, and unusedAtTick its value at the last tick.
+	unused, unusedAtTick time.Duration
+	// withheld is the part of lost for which this node is to blame, and lateSinceEcho the same as a time, since confirmed last rose.
+	withheld      float64
+	lateSinceEcho time.Duration
 }
 
 // NewMeter returns the meter of a connection that has just opened.
@@ -80,6 +86,10 @@ func (m *Meter) Sent(now time.Duration, bytes int, rate float64) {
 func (m *Meter) Held(held time.Duration, resentBytes int64) {
 	m.told, m.held, m.resent = true, held, resentBytes
 }
+
+// Unused gives the total time for which the network and the remote would have taken more, and this node gave them nothing.
+// While rows are waiting, that is the sender's own slowness: it is short of CPU, or waits for a lock.
+func (m *Meter) Unused(unused time.Duration) { m.unused = unused }
 
 func (m *Meter) recentWait(now time.Duration) time.Duration {
 	remembered := float64(m.frameWait) * math.Exp(-float64(max(now-m.lastSent, 0))/float64(waitMemory))
@@ -105,8 +115,8 @@ func (m *Meter) SetRemoteFrameWait(wait time.Duration) {
 // Drained says that no rows are waiting for the connection.
 func (m *Meter) Drained(now time.Duration) {
 	m.waitingSince, m.ticked = now, now
-	m.sent, m.allowed, m.lost, m.retransmitted = 0, 0, 0, 0
-	m.heldAtTick, m.resentAtTick = m.held, m.resent
+	m.sent, m.allowed, m.lost, m.retransmitted, m.withheld = 0, 0, 0, 0, 0
+	m.heldAtTick, m.resentAtTick, m.unusedAtTick = m.held, m.resent, m.unused
 }
 
 // Waited says that rows are waiting. Call it, or Drained, many times a second.
@@ -116,14 +126,17 @@ func (m *Meter) Waited(now time.Duration) {
 	m.sent *= kept
 	m.allowed *= kept
 	m.lost *= kept
+	m.withheld *= kept
+	m.lateSinceEcho += m.unused - m.unusedAtTick
 	m.retransmitted = m.retransmitted*kept + float64(m.resent-m.resentAtTick)
 	if !math.IsInf(m.rate, 1) {
 		m.allowed += m.rate * (1 - kept) * window.Seconds()
 		notHeld := elapsed - (m.held - m.heldAtTick)
 		m.lost += m.rate*notHeld.Seconds() + float64(m.resent-m.resentAtTick)
+		m.withheld += m.rate * (m.unused - m.unusedAtTick).Seconds()
 	}
 	m.ticked = now
-	m.heldAtTick, m.resentAtTick = m.held, m.resent
+	m.heldAtTick, m.resentAtTick, m.unusedAtTick = m.held, m.resent, m.unused
 }
 
 // Heard says that a frame has come.
@@ -132,7 +145,7 @@ func (m *Meter) Heard(now time.Duration) { m.heard = now }
 // Echoed says that the remote has echoed a ping that was sent at some time. It follows Heard.
 func (m *Meter) Echoed(pingSent time.Duration) {
 	if pingSent > m.confirmed {
-		m.confirmed, m.echoed, m.resentAtEcho = pingSent, m.heard, m.resent
+		m.confirmed, m.echoed, m.resentAtEcho, m.lateSinceEcho = pingSent, m.heard, m.resent, 0
 	}
 }
 
@@ -148,6 +161,7 @@ func (m *Meter) Read(now time.Duration) Reading {
 		RemoteHeld: now < m.remoteHeldUntil,
 		Resending:  m.resent > m.resentAtEcho,
 	}
+	reading.SenderStalled = reading.Stalled && now-m.confirmed-m.lateSinceEcho <= longestDelay+budgetDelay
 	if reading.Stalled && now-m.echoed <= longestDelay+budgetDelay {
 		reading.Queued = now - m.confirmed
 	}
@@ -160,6 +174,7 @@ func (m *Meter) Read(now time.Duration) Reading {
 		}
 		if m.told {
 			reading.Allowed = min(m.allowed, reading.Sent+max(m.lost, 0))
+			reading.Withheld = max(reading.Allowed-reading.Sent-max(m.lost-m.withheld, 0), 0)
 		}
 		// A lossy connection may get its part through all the same, by spending what the others leave.
 		reading.Retransmitted = m.retransmitted
@@ -175,6 +190,8 @@ type Reading struct {
 	Silent bool
 	// Stalled: what was sent a while ago has not been taken in.
 	Stalled bool
+	// SenderStalled: that is only because this node has been too slow to send anything, pings included.
+	SenderStalled bool
 	// Queued is how late the echoes of a stalled connection are, if they keep coming, as behind a full socket. Otherwise it is zero.
 	Queued time.Duration
 	// Backlogged: rows have been waiting for a while, without a break.
@@ -190,15 +207,27 @@ type Reading struct {
 	Sent, Allowed float64
 	// Retransmitted is the bytes that were sent again in that time.
 	Retransmitted float64
+	// Withheld is the part of Allowed that this node was too slow to send, though the remote would have taken it.
+	Withheld float64
+}
+
+// ofRemote returns the reading without the sender's own slowness, which says nothing of the remote.
+func (r Reading) ofRemote() Reading {
+	r.Stalled = r.Stalled && !r.SenderStalled
+	r.Allowed -= r.Withheld
+	r.SenderStalled, r.Withheld = false, 0
+	return r
 }
 
 // slowOnPurpose reports whether a full way back would explain a shortfall. It explains late echoes too, but not lost packets.
 // Retransmitted alone would miss a relay that gets no large packets, if its rows fit in the socket and leave no backlog.
 // A resend shows no loss while anything gets through: acknowledgements that wait for the way back make the kernel time out.
 func (r Reading) slowOnPurpose() bool {
-	losesAll := r.Resending && r.Stalled && r.Queued == 0
-	return r.RemoteHeld && !losesAll && r.Retransmitted <= HeavyLoss*r.Sent
+	return r.RemoteHeld && !r.losesAll() && r.Retransmitted <= HeavyLoss*r.Sent
 }
+
+// losesAll reports whether bytes are being sent again, and no echo comes at all.
+func (r Reading) losesAll() bool { return r.Resending && r.Stalled && r.Queued == 0 }
 
 // Share returns how much of what the budget allowed got through. It is 1 if no more was needed,
 // and may be above 1, since a connection is given what the others on its link leave unused.

@@ -30,6 +30,8 @@ type Report struct {
 // Process is how well a relay's machine lets it run.
 type Process struct {
 	Slowdown Slowdown
+	// Cores is about how many it keeps busy. It says so only while it or a sibling is short of CPU, since each change is sent to every peer.
+	Cores float32
 	// Unsteady: it is paused now and then, though perhaps too little to call that its Trouble.
 	Unsteady bool
 }
@@ -71,6 +73,7 @@ func (r *Report) Message() *wire.Health {
 	message := &wire.Health{Siblings: r.Siblings, Ready: r.Ready, Trouble: uint32(r.Trouble), Verdicts: r.Verdicts, Hearsay: r.Hearsay}
 	message.SendsWell = r.SendsWell
 	message.Slowdown, message.Unsteady = float32(r.Process.Slowdown), r.Process.Unsteady
+	message.Cores = r.Process.Cores
 	for _, c := range r.Complaints {
 		message.Complaints = append(message.Complaints, &wire.Complaint{
 			Relay: c.Relay, Own: c.Own, Unreachable: c.Unreachable, Hosts: uint32(c.Hosts), MostHosts: c.MostHosts, NoHosts: c.NoHosts,
@@ -86,6 +89,9 @@ func ReportFrom(message *wire.Health) *Report {
 	report.Process.Unsteady = message.Unsteady
 	if message.Slowdown > 0 { // which rules out NaN
 		report.Process.Slowdown = Slowdown(message.Slowdown)
+	}
+	if message.Cores > 0 {
+		report.Process.Cores = message.Cores
 	}
 	if cause := Cause(message.Trouble); cause == Paused || cause == SlowToSend {
 		report.Trouble = cause

@@ -52,6 +52,7 @@ type peer interface {
 	RestUntil() time.Duration
 	Weight() int
 	SetHeld(held time.Duration, resentBytes int64)
+	SetUnused(time.Duration)
 	RemoteHeld(now time.Duration) bool
 	Close()
 }

@@ -35,7 +35,8 @@ type permit struct {
 	remote   replica.Identity       // zero until the hellos are exchanged; guarded by throttle.mu
 	// tell, unless nil, is given budget.Flow.Held at each step. It is guarded by throttle.mu.
 	tell func(held time.Duration, resentBytes int64)
-	// remoteHeld is set with it.
+	// tellUnused and remoteHeld are set with it.
+	tellUnused func(time.Duration)
 	remoteHeld func(now time.Duration) bool
 	// resize, unless nil, is given each change in budget.Flow.ReceiveBuffer, which was last buffer. Both are guarded by throttle.mu.
 	resize func(bytes int)
@@ -116,6 +117,7 @@ func (t *throttle) step(all bool) (anyBusy bool) {
 			permit.judgeKernel(now)
 			if permit.tell != nil {
 				permit.tell(permit.flow.Held())
+				permit.tellUnused(permit.flow.Unused())
 			}
 		}
 		t.deal(now)
@@ -199,7 +201,7 @@ func (l *permit) watch(counters func() budget.Counters) {
 func (l *permit) identify(remote replica.Identity, peer peer) {
 	l.throttle.with(func(time.Duration, *budget.Limiter) {
 		l.remote = remote
-		l.tell, l.remoteHeld = peer.SetHeld, peer.RemoteHeld
+		l.tell, l.tellUnused, l.remoteHeld = peer.SetHeld, peer.SetUnused, peer.RemoteHeld
 	})
 }
 

@@ -38,7 +38,7 @@ func watchProcess(ctx context.Context, node *replica.Node) {
 			measured = now
 			ran, waited := meter.Take()
 			slowdown := use.Observe(now, ran, waited, runtime.GOMAXPROCS(0))
-			node.SetProcess(health.Process{Slowdown: slowdown, Unsteady: pauses.Share() >= unsteadyShare})
+			node.SetProcess(health.Process{Slowdown: slowdown, Cores: use.Cores(), Unsteady: pauses.Share() >= unsteadyShare})
 		}
 	}
 }
