@@ -61,6 +61,12 @@ func SumOfPosition(message *wire.Message) uint32 {
 	}
 	if request := message.GetSubscribe(); request != nil {
 		sum = sum.add(request.Frontier, request.Marked, request.Known.GetTerm(), request.Known.GetVersion())
+		if request.Fill.GetTakesImages() {
+			sum = sum.add(1).add(request.Tables...)
+			for _, parts := range request.Fill.HeldParts {
+				sum = sum.add(uint64(parts))
+			}
+		}
 	}
 	return sum.finish()
 }

@@ -1,41 +1,92 @@
 package feed
 
 import (
+	"errors"
+	"math"
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/internal/storage/store"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
 
-// A receiver that has just started may lack every row. A comparison would find that out, but
-// it would list each range, and give each row an entry in the backlog and a place in the queue.
+// A receiver that has just started may lack every row. A comparison would find that out, but it would list each range, and give
+// each row an entry in the backlog and a place in the queue. So such a receiver asks for a fill, in which rows are streamed in order
+// of key, and the sender keeps nothing for them but its place. A fill has two parts:
 //
-// So such a receiver asks for a fill. It names its ceiling, above which it has no row at all. Just before
-// the opening comparison comes to a range of keys, the sender streams the rows of that range that are above
-// the ceiling. It keeps nothing for them but its place. The range's digests follow, and then match.
+//  1. Images. The receiver says up to which key it has rows of each table. The rest of the table is sent whole, and is not
+//     compared: the receiver had nothing there, it is sent all that there is, and the feed records every later change.
+//  2. Rows above the receiver's ceiling, in the keys where it does have rows. Each range of them goes just ahead of its digests,
+//     which then match. No promise rests on this part. Whatever it leaves out, the comparison finds before any frontier moves.
 //
-// No promise rests on a fill. Whatever it leaves out, such as dense layers and the
-// receiver's older gaps, the comparison finds as usual, before any frontier moves.
+// So a fill that was interrupted resumes by itself, at any sender and after a restart: the receiver's last row says how far it got.
 
 const (
 	// fillTurns makes a fill's messages larger than usual. No lookups wait for a copy that is being filled.
 	fillTurns = 4
 	// fillScanRows is about how many rows a fill looks at under the lock, if it finds few to send.
 	fillScanRows = 512
+	// heldBits is how finely a receiver says up to which key it has rows.
+	heldBits = 16
 )
 
 // fill is a comparison's part in that.
 type fill struct {
-	above row.Version
+	// images is the tables' keys that are still to be sent whole. The last goes first.
+	images []image
+	above  row.Version
 	// next is the key to go on from, in the table that is being compared.
 	next row.Key
 }
 
-// AskForFill adds that to a request from Subscribe. A sender in another site ignores it.
-func (p *Partition) AskForFill(request *wire.Subscribe) {
-	request.Fill = &wire.Fill{Above: uint64(p.Rows.Ceiling())}
+// image is a table's keys from next on. Nothing else would find a row that it skipped, so next is kept twice.
+type image struct {
+	table          *rowset.Table
+	next, nextCopy row.Key
+}
+
+// imageBasis is what a receiver's word on its empty keys rests on: that no row has come since it subscribed.
+type imageBasis struct{ changed int64 }
+
+// AskForFill adds that to the session's request. A sender in another site ignores it.
+func (r *Receiver) AskForFill(request *wire.Subscribe) {
+	rows := r.partition.Rows
+	request.Fill = &wire.Fill{Above: uint64(rows.Ceiling()), TakesImages: rows.Frontier == 0}
+	if !request.Fill.TakesImages {
+		return
+	}
+	r.imageBasis = &imageBasis{changed: r.partition.Changed}
+	for _, table := range rows.Tables() {
+		request.Fill.HeldParts = append(request.Fill.HeldParts, heldParts(table))
+	}
+}
+
+// heldParts returns the number of the first range of heldBits from which on a table is empty. A small table is not searched.
+func heldParts(table *rowset.Table) uint32 {
+	if table.Len() == 0 {
+		return 0
+	}
+	if table.Len() < fillScanRows {
+		return 1 << heldBits
+	}
+	return uint32(sort.Search(1<<heldBits, func(part int) bool {
+		for range table.Scan(row.Key(part)<<(64-heldBits), math.MaxUint64) {
+			return false
+		}
+		return true
+	}))
+}
+
+// checkImageBasis follows the Start. A sender that has dropped tombstones deletes by absence, but not in the keys of an image.
+// So it must not have been given a wrong word on those. From the Start on, ConflictsWith keeps such rows out.
+func (r *Receiver) checkImageBasis() error {
+	if r.imageBasis != nil && r.imageBasis.changed != r.partition.Changed && r.partition.Rows.Frontier < r.horizon {
+		return errors.New("rows arrived that the sender would not compare")
+	}
+	return nil
 }
 
 // grantFill has the opening comparison send rows ahead, if the receiver has asked for that.
@@ -49,13 +100,38 @@ func (s *Sender) grantFill(request *wire.Subscribe) {
 	if above > 0 && above < s.feed.partition.Rows.Restamped {
 		return
 	}
-	s.opening.fill = &fill{above: above}
-	for i := range s.opening.todo {
-		if whole := &s.opening.todo[i]; !whole.table.ID().Dense() {
+	c := s.opening
+	c.fill = &fill{above: above}
+	if request.Fill.TakesImages && len(request.Fill.HeldParts) == len(request.Tables) {
+		c.planImages(request)
+	}
+	for i := range c.todo {
+		if whole := &c.todo[i]; !whole.table.ID().Dense() {
 			whole.unfilled = whole.end
 		}
 	}
 }
+
+// planImages takes the ranges in which the receiver has no row out of the comparison. A table's
+// first range stays in, since that is how a receiver takes on a table that turns out to have no rows.
+func (c *comparison) planImages(request *wire.Subscribe) {
+	held := make(map[row.Table]uint64, len(request.Tables))
+	for i, id := range request.Tables {
+		held[row.Table(id)] = uint64(min(request.Fill.HeldParts[i], 1<<heldBits))
+	}
+	for i := range c.todo {
+		whole := &c.todo[i]
+		compared := max((held[whole.table.ID()]<<whole.bits+1<<heldBits-1)>>heldBits, 1)
+		if compared < whole.end && !whole.table.ID().Dense() {
+			whole.end = compared
+			first, _ := row.Range{Bits: whole.bits, Prefix: compared}.Keys()
+			c.fill.images = append(c.fill.images, image{table: whole.table, next: first, nextCopy: first})
+		}
+	}
+}
+
+// hasImages reports whether some image is still to be sent. Those go first, so that each session gains on the last.
+func (c *comparison) hasImages() bool { return c.fill != nil && len(c.fill.images) > 0 }
 
 // filling reports whether a fill has rows left to look at. The backlog waits meanwhile, since the fill will come to some of its rows.
 func (c *comparison) filling() bool { return c.fill != nil && len(c.todo) > 0 }
@@ -65,44 +141,92 @@ func (c *comparison) needsFill() bool {
 	return len(c.todo) > 0 && len(c.unanswered)-c.riders < maxUnanswered && !c.todo[len(c.todo)-1].askable()
 }
 
-// appendFill appends the fill's next block. If it finds no rows for one, it has at least finished a range.
-func (s *Sender) appendFill(now time.Duration, pace Pace, scratch *Scratch, out []*wire.Message) []*wire.Message {
-	rows, fill := s.feed.partition.Rows, s.opening.fill
-	whole := &s.opening.todo[len(s.opening.todo)-1]
-	table := whole.table
-	most := min(fillTurns*pace.Bytes, maxBlockBytes)/(keyAndVersionBytes+table.ID().Width()) + 1
-	most = min(most, coding.MaxRows(table.ID()))
+// appendImage appends the next block of an image, which may have no rows.
+func (s *Sender) appendImage(now time.Duration, pace Pace, scratch *Scratch, out []*wire.Message) []*wire.Message {
+	images := &s.opening.fill.images
+	current := &(*images)[len(*images)-1]
+	table, most := current.table, mostFillRows(current.table, pace)
+	next, more := s.gather(now, table, min(current.next, current.nextCopy), math.MaxUint64, 0, scratch,
+		func(_ row.Key, scanned int) bool { return scanned == most })
+	current.next, current.nextCopy = next, next
+	if !more {
+		*images = slices.Delete(*images, len(*images)-1, len(*images))
+	}
+	return s.appendGathered(table, scratch, out)
+}
 
-	scratch.changes = scratch.changes[:0]
-	first, scanned := fill.next, 0
-	fill.next, whole.unfilled = 0, 0 // unless the scan stops short of the table's end
-	for slot := range table.Scan(first, ^row.Key(0)) {
-		r := rows.Read(table, slot)
-		if rows.Damaged() {
-			return out
-		}
-		prefix := r.Key.Range(whole.bits).Prefix
-		if len(scratch.changes) == most || scanned >= fillScanRows && prefix > whole.next {
-			fill.next, whole.unfilled = r.Key, whole.end-prefix
-			break
-		}
-		scanned++
-		// A tombstone below the horizon says no more than absence does; see reconcile.
-		if r.Version > fill.above && !(r.Deleted() && r.Version <= rows.Horizon) {
-			scratch.changes = append(scratch.changes, coding.Change{Row: r})
-			s.filled(now, whole, slot, r)
-		}
+// appendFill appends the next block of rows above the ceiling. If it finds no rows for one, it has at least finished a range.
+func (s *Sender) appendFill(now time.Duration, pace Pace, scratch *Scratch, out []*wire.Message) []*wire.Message {
+	fill, whole := s.opening.fill, &s.opening.todo[len(s.opening.todo)-1]
+	most := mostFillRows(whole.table, pace)
+	_, last := row.Range{Bits: whole.bits, Prefix: whole.end - 1}.Keys()
+	next, more := s.gather(now, whole.table, fill.next, last, fill.above, scratch, func(key row.Key, scanned int) bool {
+		return len(scratch.changes) == most || scanned >= fillScanRows && key.Range(whole.bits).Prefix > whole.next
+	})
+	fill.next, whole.unfilled = next, 0
+	if more {
+		whole.unfilled = whole.end - next.Range(whole.bits).Prefix
 	}
 	if len(scratch.changes) == 0 {
 		return out
 	}
-	s.sent++
-	return append(out, &wire.Message{Body: &wire.Message_Rows{Rows: s.encode(table.ID(), scratch)}})
+	return s.appendGathered(whole.table, scratch, out)
 }
 
-// filled takes a row out of the backlog, in case it has changed since the session began.
-func (s *Sender) filled(now time.Duration, whole *stretch, slot store.Slot, r row.Row) {
-	if f := s.feed; f.backlog.Len() > 0 {
-		f.delivered(now, refOf(whole.table, slot), scope{}.holding(r))
+func mostFillRows(table *rowset.Table, pace Pace) int {
+	most := min(fillTurns*pace.Bytes, maxBlockBytes)/(keyAndVersionBytes+table.ID().Width()) + 1
+	return min(most, coding.MaxRows(table.ID()))
+}
+
+// gather puts in scratch the rows from first to last that are above a version, and believes that the receiver has them.
+// It stops short of the first row for which enough is true, and then returns that row's key.
+func (s *Sender) gather(now time.Duration, table *rowset.Table, first, last row.Key, above row.Version, scratch *Scratch,
+	enough func(key row.Key, scanned int) bool,
+) (next row.Key, more bool) {
+	f, rows := s.feed, s.feed.partition.Rows
+	scratch.changes = scratch.changes[:0]
+	scanned := 0
+	for slot := range table.Scan(first, last) {
+		r := rows.Read(table, slot)
+		if rows.Damaged() {
+			scratch.changes = scratch.changes[:0]
+			break
+		}
+		if enough(r.Key, scanned) {
+			return r.Key, true
+		}
+		scanned++
+		// A tombstone below the horizon says no more than absence does; see reconcile.
+		if r.Version <= above || r.Deleted() && r.Version <= rows.Horizon {
+			continue
+		}
+		scratch.changes = append(scratch.changes, coding.Change{Row: r})
+		if f.backlog.Len() > 0 { // it may have changed since the session began
+			f.delivered(now, refOf(table, slot), scope{}.holding(r))
+		}
+	}
+	return 0, false
+}
+
+func (s *Sender) appendGathered(table *rowset.Table, scratch *Scratch, out []*wire.Message) []*wire.Message {
+	block := s.encode(table.ID(), scratch)
+	block.TableRows = uint32(table.Len())
+	s.sent++
+	return append(out, &wire.Message{Body: &wire.Message_Rows{Rows: block}})
+}
+
+// expectInOrder readies a table for a block of a fill, whose sender has so many rows in it. That word
+// counts only as far as the spacing of the keys bears it out, so it cannot make the index large for a few rows.
+func expectInOrder(table *rowset.Table, rows []row.Row, tableRows int) {
+	if tableRows <= fillScanRows || len(rows) < 2 {
+		return
+	}
+	spacing := max(uint64(rows[len(rows)-1].Key-rows[0].Key)/uint64(len(rows)), 4)
+	tableRows = int(min(uint64(tableRows), math.MaxUint64/spacing*2))
+	ready := table.Expect(rows[0].Key, tableRows)
+	for _, r := range rows {
+		if r.Key > ready {
+			ready = table.Expect(r.Key, tableRows)
+		}
 	}
 }

@@ -30,7 +30,7 @@ func TestAThousandSmallTablesAreComparedInFewMessages(t *testing.T) {
 
 		receiver, request := p.to.Subscribe()
 		if fill {
-			p.to.AskForFill(request)
+			receiver.AskForFill(request)
 		}
 		sender := p.from.NewFeed(Options{Policy: priority.OldestFirst, Eager: true}).Open(0, request)
 		compare := func(what string) {

@@ -66,6 +66,7 @@ func (s *Sender) becomeComparing() {
 func (s *Sender) becomeStreamingIfCompared() {
 	if s.state == Comparing && s.opening.done() {
 		s.state = Streaming
+		s.opening.survey = nil
 		s.retryAt, s.backoff = 0, 0 // blocks may have failed only for bases that were not yet known to be missing
 	}
 }
@@ -98,6 +99,7 @@ func (r *Receiver) LastCheck() *wire.Check {
 
 // followProgress leaves Comparing, and later Streaming.
 func (r *Receiver) followProgress(progress *wire.Progress) {
+	r.survey = nil
 	if progress.Drained {
 		r.state = CaughtUp
 	} else {

@@ -192,7 +192,7 @@ func (r *refill) beginFetch(now time.Duration) bool {
 	receiver, request := f.rows.Subscribe()
 	request.CanCheck = false
 	request.TakesUnverified = true // our sender must vouch for each value
-	f.rows.AskForFill(request)
+	receiver.AskForFill(request)
 	f.receiver = receiver
 	r.fetch, r.tried = f, append(r.tried, host.Remote.Name)
 	message := &wire.Message{Body: &wire.Message_Subscribe{Subscribe: request}}

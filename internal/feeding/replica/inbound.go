@@ -79,7 +79,7 @@ func (c *Copy) Subscribe(now time.Duration, peer *Peer, prepare func(*Inbound, *
 	}
 	// A copy that is not restored may lack much. Only one sender is asked to stream that, or it would come twice.
 	if peer.Local() && !c.Policy.Restored() && len(c.Inbound) == 0 {
-		c.Partition.AskForFill(request)
+		receiver.AskForFill(request)
 	}
 	in := &Inbound{Session: c.NewSession(peer), Receiver: receiver, began: now, heardAt: now}
 	if prepare != nil {

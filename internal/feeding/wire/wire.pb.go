@@ -814,6 +814,7 @@ type Health struct {
 	SendsWell     bool                   `protobuf:"varint,7,opt,name=sends_well,json=sendsWell,proto3" json:"sends_well,omitempty"`
 	Slowdown      float32                `protobuf:"fixed32,8,opt,name=slowdown,proto3" json:"slowdown,omitempty"`
 	Unsteady      bool                   `protobuf:"varint,9,opt,name=unsteady,proto3" json:"unsteady,omitempty"`
+	Cores         float32                `protobuf:"fixed32,11,opt,name=cores,proto3" json:"cores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -909,6 +910,13 @@ func (x *Health) GetUnsteady() bool {
 		return x.Unsteady
 	}
 	return false
+}
+
+func (x *Health) GetCores() float32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
 }
 
 type Complaint struct {
@@ -1201,6 +1209,7 @@ type Message struct {
 	//	*Message_Verified
 	//	*Message_Bases
 	//	*Message_PartialLayer
+	//	*Message_Survey
 	//	*Message_Question
 	//	*Message_Answer
 	Body          isMessage_Body `protobuf_oneof:"body"`
@@ -1478,6 +1487,15 @@ func (x *Message) GetPartialLayer() *Piece {
 	return nil
 }
 
+func (x *Message) GetSurvey() *Survey {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Survey); ok {
+			return x.Survey
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetQuestion() *Question {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Question); ok {
@@ -1591,6 +1609,10 @@ type Message_PartialLayer struct {
 	PartialLayer *Piece `protobuf:"bytes,89,opt,name=partial_layer,json=partialLayer,proto3,oneof"`
 }
 
+type Message_Survey struct {
+	Survey *Survey `protobuf:"bytes,60,opt,name=survey,proto3,oneof"`
+}
+
 type Message_Question struct {
 	// Outside any session. An answer repeats its question's number in `session`.
 	Question *Question `protobuf:"bytes,20,opt,name=question,proto3,oneof"`
@@ -1643,6 +1665,8 @@ func (*Message_Verified) isMessage_Body() {}
 func (*Message_Bases) isMessage_Body() {}
 
 func (*Message_PartialLayer) isMessage_Body() {}
+
+func (*Message_Survey) isMessage_Body() {}
 
 func (*Message_Question) isMessage_Body() {}
 
@@ -2103,7 +2127,11 @@ func (x *Base) GetValue() []byte {
 type Fill struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The receiver has no row above this version.
-	Above         uint64 `protobuf:"varint,1,opt,name=above,proto3" json:"above,omitempty"`
+	Above uint64 `protobuf:"varint,1,opt,name=above,proto3" json:"above,omitempty"`
+	// The receiver has no frontier, and none of a table's rows but in the keys that `held_parts` gives.
+	TakesImages bool `protobuf:"varint,2,opt,name=takes_images,json=takesImages,proto3" json:"takes_images,omitempty"`
+	// For each of Subscribe.tables, in how many 65,536ths of the keys, from the lowest on, it may have rows.
+	HeldParts     []uint32 `protobuf:"varint,3,rep,packed,name=held_parts,json=heldParts,proto3" json:"held_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2143,6 +2171,20 @@ func (x *Fill) GetAbove() uint64 {
 		return x.Above
 	}
 	return 0
+}
+
+func (x *Fill) GetTakesImages() bool {
+	if x != nil {
+		return x.TakesImages
+	}
+	return false
+}
+
+func (x *Fill) GetHeldParts() []uint32 {
+	if x != nil {
+		return x.HeldParts
+	}
+	return nil
 }
 
 type Unsubscribe struct {
@@ -2705,6 +2747,85 @@ func (x *Digests) GetMore() []*Digests {
 	return nil
 }
 
+// Survey has the receiver add one part of a table's slots to the sums of its ranges, ahead of the Digests. It has no answer.
+type Survey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
+	// These two are as in Digests.
+	Bits  uint32 `protobuf:"varint,2,opt,name=bits,proto3" json:"bits,omitempty"`
+	Scope *Scope `protobuf:"bytes,3,opt,name=scope,proto3" json:"scope,omitempty"`
+	// Parts are numbered from zero, and come in order.
+	Part          uint32 `protobuf:"varint,4,opt,name=part,proto3" json:"part,omitempty"`
+	Parts         uint32 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Survey) Reset() {
+	*x = Survey{}
+	mi := &file_wire_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Survey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Survey) ProtoMessage() {}
+
+func (x *Survey) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Survey.ProtoReflect.Descriptor instead.
+func (*Survey) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Survey) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *Survey) GetBits() uint32 {
+	if x != nil {
+		return x.Bits
+	}
+	return 0
+}
+
+func (x *Survey) GetScope() *Scope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
+func (x *Survey) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *Survey) GetParts() uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
+}
+
 // Scope says which rows a comparison looks at.
 type Scope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2720,7 +2841,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_wire_proto_msgTypes[27]
+	mi := &file_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2853,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[27]
+	mi := &file_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2866,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{27}
+	return file_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Scope) GetAbove() uint64 {
@@ -2793,7 +2914,7 @@ type Differences struct {
 
 func (x *Differences) Reset() {
 	*x = Differences{}
-	mi := &file_wire_proto_msgTypes[28]
+	mi := &file_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +2926,7 @@ func (x *Differences) String() string {
 func (*Differences) ProtoMessage() {}
 
 func (x *Differences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[28]
+	mi := &file_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2818,7 +2939,7 @@ func (x *Differences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Differences.ProtoReflect.Descriptor instead.
 func (*Differences) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{28}
+	return file_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Differences) GetTable() uint64 {
@@ -2894,7 +3015,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_wire_proto_msgTypes[29]
+	mi := &file_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +3027,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[29]
+	mi := &file_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3040,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{29}
+	return file_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Repair) GetSenderFrontier() uint64 {
@@ -2945,14 +3066,16 @@ type Rows struct {
 	// If there is no table_number, the block's versions count from this one.
 	Recent uint64 `protobuf:"varint,85,opt,name=recent,proto3" json:"recent,omitempty"`
 	// A rollback wrote these rows, so they go first to any region that the receiver feeds.
-	Undoing       bool `protobuf:"varint,7,opt,name=undoing,proto3" json:"undoing,omitempty"`
+	Undoing bool `protobuf:"varint,7,opt,name=undoing,proto3" json:"undoing,omitempty"`
+	// Set in a fill, whose blocks come in order of key: how many rows the sender's table has. It is only a hint.
+	TableRows     uint32 `protobuf:"varint,60,opt,name=table_rows,json=tableRows,proto3" json:"table_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_wire_proto_msgTypes[30]
+	mi := &file_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3087,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[30]
+	mi := &file_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3100,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{30}
+	return file_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Rows) GetTable() uint64 {
@@ -3036,6 +3159,13 @@ func (x *Rows) GetUndoing() bool {
 	return false
 }
 
+func (x *Rows) GetTableRows() uint32 {
+	if x != nil {
+		return x.TableRows
+	}
+	return 0
+}
+
 // Forwarded is a block as the sender itself received it. The receiver may not hold its bases.
 // No Progress counts it, or rests on it, unless a Receipt has said that it was applied.
 type Forwarded struct {
@@ -3052,7 +3182,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_wire_proto_msgTypes[31]
+	mi := &file_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3194,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[31]
+	mi := &file_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3207,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{31}
+	return file_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Forwarded) GetRows() *Rows {
@@ -3115,7 +3245,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_wire_proto_msgTypes[32]
+	mi := &file_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +3257,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[32]
+	mi := &file_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +3270,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{32}
+	return file_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Receipt) GetRun() uint64 {
@@ -3182,7 +3312,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_wire_proto_msgTypes[33]
+	mi := &file_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3194,7 +3324,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[33]
+	mi := &file_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3207,7 +3337,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{33}
+	return file_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Piece) GetTable() uint64 {
@@ -3280,7 +3410,7 @@ type Gone struct {
 
 func (x *Gone) Reset() {
 	*x = Gone{}
-	mi := &file_wire_proto_msgTypes[34]
+	mi := &file_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3422,7 @@ func (x *Gone) String() string {
 func (*Gone) ProtoMessage() {}
 
 func (x *Gone) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[34]
+	mi := &file_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3435,7 @@ func (x *Gone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gone.ProtoReflect.Descriptor instead.
 func (*Gone) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{34}
+	return file_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Gone) GetTable() uint64 {
@@ -3368,7 +3498,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_wire_proto_msgTypes[35]
+	mi := &file_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3380,7 +3510,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[35]
+	mi := &file_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3393,7 +3523,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{35}
+	return file_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Progress) GetFrom() uint64 {
@@ -3489,7 +3619,7 @@ type Audited struct {
 
 func (x *Audited) Reset() {
 	*x = Audited{}
-	mi := &file_wire_proto_msgTypes[36]
+	mi := &file_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3501,7 +3631,7 @@ func (x *Audited) String() string {
 func (*Audited) ProtoMessage() {}
 
 func (x *Audited) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[36]
+	mi := &file_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3514,7 +3644,7 @@ func (x *Audited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audited.ProtoReflect.Descriptor instead.
 func (*Audited) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{36}
+	return file_wire_proto_rawDescGZIP(), []int{37}
 }
 
 // Verify asks the sender to compare every value now, and to replace those that differ.
@@ -3526,7 +3656,7 @@ type Verify struct {
 
 func (x *Verify) Reset() {
 	*x = Verify{}
-	mi := &file_wire_proto_msgTypes[37]
+	mi := &file_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3538,7 +3668,7 @@ func (x *Verify) String() string {
 func (*Verify) ProtoMessage() {}
 
 func (x *Verify) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[37]
+	mi := &file_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3551,7 +3681,7 @@ func (x *Verify) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verify.ProtoReflect.Descriptor instead.
 func (*Verify) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{37}
+	return file_wire_proto_rawDescGZIP(), []int{38}
 }
 
 // Verified follows the last of those replacements.
@@ -3567,7 +3697,7 @@ type Verified struct {
 
 func (x *Verified) Reset() {
 	*x = Verified{}
-	mi := &file_wire_proto_msgTypes[38]
+	mi := &file_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3579,7 +3709,7 @@ func (x *Verified) String() string {
 func (*Verified) ProtoMessage() {}
 
 func (x *Verified) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[38]
+	mi := &file_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3592,7 +3722,7 @@ func (x *Verified) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verified.ProtoReflect.Descriptor instead.
 func (*Verified) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{38}
+	return file_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Verified) GetComplete() bool {
@@ -3625,7 +3755,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_wire_proto_msgTypes[39]
+	mi := &file_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3637,7 +3767,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[39]
+	mi := &file_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3650,7 +3780,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{39}
+	return file_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Reads) GetTable() uint64 {
@@ -3699,7 +3829,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_wire_proto_msgTypes[40]
+	mi := &file_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3711,7 +3841,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[40]
+	mi := &file_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3724,7 +3854,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{40}
+	return file_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Question) GetTable() uint64 {
@@ -3754,7 +3884,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_proto_msgTypes[41]
+	mi := &file_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3766,7 +3896,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[41]
+	mi := &file_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3779,7 +3909,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{41}
+	return file_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Answer) GetVersion() uint64 {
@@ -3822,7 +3952,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_wire_proto_msgTypes[42]
+	mi := &file_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3834,7 +3964,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[42]
+	mi := &file_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3847,7 +3977,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{42}
+	return file_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Wait) GetRegion() string {
@@ -3876,7 +4006,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_wire_proto_msgTypes[43]
+	mi := &file_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3888,7 +4018,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[43]
+	mi := &file_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3901,7 +4031,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{43}
+	return file_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Note) GetAuthor() uint64 {
@@ -3934,7 +4064,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_wire_proto_msgTypes[44]
+	mi := &file_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3946,7 +4076,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[44]
+	mi := &file_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3959,7 +4089,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{44}
+	return file_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Delivery) GetRegion() string {
@@ -4011,7 +4141,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_wire_proto_msgTypes[45]
+	mi := &file_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4023,7 +4153,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[45]
+	mi := &file_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4036,7 +4166,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{45}
+	return file_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Backlog) GetRegion() string {
@@ -4150,7 +4280,7 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"PartsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xa0\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xb6\x02\n" +
 	"\x06Health\x12\x1a\n" +
 	"\bsiblings\x18\x01 \x03(\tR\bsiblings\x127\n" +
 	"\n" +
@@ -4163,7 +4293,8 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"sends_well\x18\a \x01(\bR\tsendsWell\x12\x1a\n" +
 	"\bslowdown\x18\b \x01(\x02R\bslowdown\x12\x1a\n" +
-	"\bunsteady\x18\t \x01(\bR\bunsteadyJ\x04\b\n" +
+	"\bunsteady\x18\t \x01(\bR\bunsteady\x12\x14\n" +
+	"\x05cores\x18\v \x01(\x02R\x05coresJ\x04\b\n" +
 	"\x10\v\"\xa5\x01\n" +
 	"\tComplaint\x12\x14\n" +
 	"\x05relay\x18\x01 \x01(\tR\x05relay\x12\x10\n" +
@@ -4185,7 +4316,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05hears\x18\x04 \x01(\fR\x05hears\x12\x1d\n" +
 	"\tcongested\x18\x82\x01 \x01(\fR\tcongested\x12+\n" +
 	"\x06others\x18x \x03(\v2\x13.freshet.wire.OfferR\x06others\x12\x14\n" +
-	"\x05model\x18y \x01(\tR\x05model\"\x83\v\n" +
+	"\x05model\x18y \x01(\tR\x05model\"\xb3\v\n" +
 	"\aMessage\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05model\x18\x10 \x01(\tR\x05model\x12\x18\n" +
@@ -4215,7 +4346,8 @@ const file_wire_proto_rawDesc = "" +
 	"\tforwarded\x18V \x01(\v2\x17.freshet.wire.ForwardedH\x00R\tforwarded\x124\n" +
 	"\bverified\x18B \x01(\v2\x16.freshet.wire.VerifiedH\x00R\bverified\x12+\n" +
 	"\x05bases\x18X \x01(\v2\x13.freshet.wire.BasesH\x00R\x05bases\x12:\n" +
-	"\rpartial_layer\x18Y \x01(\v2\x13.freshet.wire.PieceH\x00R\fpartialLayer\x124\n" +
+	"\rpartial_layer\x18Y \x01(\v2\x13.freshet.wire.PieceH\x00R\fpartialLayer\x12.\n" +
+	"\x06survey\x18< \x01(\v2\x14.freshet.wire.SurveyH\x00R\x06survey\x124\n" +
 	"\bquestion\x18\x14 \x01(\v2\x16.freshet.wire.QuestionH\x00R\bquestion\x12.\n" +
 	"\x06answer\x18\x15 \x01(\v2\x14.freshet.wire.AnswerH\x00R\x06answerB\x06\n" +
 	"\x04bodyJ\x04\b(\x10)\"\xa0\x01\n" +
@@ -4256,9 +4388,12 @@ const file_wire_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\x04R\x02to\x12\x14\n" +
-	"\x05value\x18\x05 \x01(\fR\x05value\"\x1c\n" +
+	"\x05value\x18\x05 \x01(\fR\x05value\"^\n" +
 	"\x04Fill\x12\x14\n" +
-	"\x05above\x18\x01 \x01(\x04R\x05above\"\r\n" +
+	"\x05above\x18\x01 \x01(\x04R\x05above\x12!\n" +
+	"\ftakes_images\x18\x02 \x01(\bR\vtakesImages\x12\x1d\n" +
+	"\n" +
+	"held_parts\x18\x03 \x03(\rR\theldParts\"\r\n" +
 	"\vUnsubscribe\"\a\n" +
 	"\x05Hurry\"\xba\x02\n" +
 	"\x05Start\x12\x1a\n" +
@@ -4297,7 +4432,13 @@ const file_wire_proto_rawDesc = "" +
 	"\bprefixes\x18\x03 \x03(\x04R\bprefixes\x12\x12\n" +
 	"\x04sums\x18\x04 \x03(\x06R\x04sums\x12)\n" +
 	"\x05scope\x18\x05 \x01(\v2\x13.freshet.wire.ScopeR\x05scope\x12)\n" +
-	"\x04more\x18\x06 \x03(\v2\x15.freshet.wire.DigestsR\x04more\"G\n" +
+	"\x04more\x18\x06 \x03(\v2\x15.freshet.wire.DigestsR\x04more\"\x87\x01\n" +
+	"\x06Survey\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
+	"\x04bits\x18\x02 \x01(\rR\x04bits\x12)\n" +
+	"\x05scope\x18\x03 \x01(\v2\x13.freshet.wire.ScopeR\x05scope\x12\x12\n" +
+	"\x04part\x18\x04 \x01(\rR\x04part\x12\x14\n" +
+	"\x05parts\x18\x05 \x01(\rR\x05parts\"G\n" +
 	"\x05Scope\x12\x14\n" +
 	"\x05above\x18\x01 \x01(\x04R\x05above\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\x12\x16\n" +
@@ -4313,7 +4454,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x06values\x18\b \x03(\x06R\x06values\x12-\n" +
 	"\x04more\x18\t \x03(\v2\x19.freshet.wire.DifferencesR\x04more\"1\n" +
 	"\x06Repair\x12'\n" +
-	"\x0fsender_frontier\x18\x01 \x01(\x04R\x0esenderFrontier\"\xf7\x01\n" +
+	"\x0fsender_frontier\x18\x01 \x01(\x04R\x0esenderFrontier\"\x96\x02\n" +
 	"\x04Rows\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\fR\x05block\x12,\n" +
@@ -4322,7 +4463,9 @@ const file_wire_proto_rawDesc = "" +
 	"\ftable_number\x18\x05 \x01(\rR\vtableNumber\x12#\n" +
 	"\rseconds_ahead\x18\x06 \x01(\x12R\fsecondsAhead\x12\x16\n" +
 	"\x06recent\x18U \x01(\x04R\x06recent\x12\x18\n" +
-	"\aundoing\x18\a \x01(\bR\aundoing\"]\n" +
+	"\aundoing\x18\a \x01(\bR\aundoing\x12\x1d\n" +
+	"\n" +
+	"table_rows\x18< \x01(\rR\ttableRows\"]\n" +
 	"\tForwarded\x12&\n" +
 	"\x04rows\x18\x01 \x01(\v2\x12.freshet.wire.RowsR\x04rows\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x04R\x03run\x12\x16\n" +
@@ -4414,7 +4557,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_wire_proto_goTypes = []any{
 	(Claim_Kind)(0),       // 0: freshet.wire.Claim.Kind
 	(*Frame)(nil),         // 1: freshet.wire.Frame
@@ -4444,27 +4587,28 @@ var file_wire_proto_goTypes = []any{
 	(*Drop)(nil),          // 25: freshet.wire.Drop
 	(*End)(nil),           // 26: freshet.wire.End
 	(*Digests)(nil),       // 27: freshet.wire.Digests
-	(*Scope)(nil),         // 28: freshet.wire.Scope
-	(*Differences)(nil),   // 29: freshet.wire.Differences
-	(*Repair)(nil),        // 30: freshet.wire.Repair
-	(*Rows)(nil),          // 31: freshet.wire.Rows
-	(*Forwarded)(nil),     // 32: freshet.wire.Forwarded
-	(*Receipt)(nil),       // 33: freshet.wire.Receipt
-	(*Piece)(nil),         // 34: freshet.wire.Piece
-	(*Gone)(nil),          // 35: freshet.wire.Gone
-	(*Progress)(nil),      // 36: freshet.wire.Progress
-	(*Audited)(nil),       // 37: freshet.wire.Audited
-	(*Verify)(nil),        // 38: freshet.wire.Verify
-	(*Verified)(nil),      // 39: freshet.wire.Verified
-	(*Reads)(nil),         // 40: freshet.wire.Reads
-	(*Question)(nil),      // 41: freshet.wire.Question
-	(*Answer)(nil),        // 42: freshet.wire.Answer
-	(*Wait)(nil),          // 43: freshet.wire.Wait
-	(*Note)(nil),          // 44: freshet.wire.Note
-	(*Delivery)(nil),      // 45: freshet.wire.Delivery
-	(*Backlog)(nil),       // 46: freshet.wire.Backlog
-	nil,                   // 47: freshet.wire.Forwarding.PartitionsEntry
-	nil,                   // 48: freshet.wire.Sublease.PartsEntry
+	(*Survey)(nil),        // 28: freshet.wire.Survey
+	(*Scope)(nil),         // 29: freshet.wire.Scope
+	(*Differences)(nil),   // 30: freshet.wire.Differences
+	(*Repair)(nil),        // 31: freshet.wire.Repair
+	(*Rows)(nil),          // 32: freshet.wire.Rows
+	(*Forwarded)(nil),     // 33: freshet.wire.Forwarded
+	(*Receipt)(nil),       // 34: freshet.wire.Receipt
+	(*Piece)(nil),         // 35: freshet.wire.Piece
+	(*Gone)(nil),          // 36: freshet.wire.Gone
+	(*Progress)(nil),      // 37: freshet.wire.Progress
+	(*Audited)(nil),       // 38: freshet.wire.Audited
+	(*Verify)(nil),        // 39: freshet.wire.Verify
+	(*Verified)(nil),      // 40: freshet.wire.Verified
+	(*Reads)(nil),         // 41: freshet.wire.Reads
+	(*Question)(nil),      // 42: freshet.wire.Question
+	(*Answer)(nil),        // 43: freshet.wire.Answer
+	(*Wait)(nil),          // 44: freshet.wire.Wait
+	(*Note)(nil),          // 45: freshet.wire.Note
+	(*Delivery)(nil),      // 46: freshet.wire.Delivery
+	(*Backlog)(nil),       // 47: freshet.wire.Backlog
+	nil,                   // 48: freshet.wire.Forwarding.PartitionsEntry
+	nil,                   // 49: freshet.wire.Sublease.PartsEntry
 }
 var file_wire_proto_depIdxs = []int32{
 	11, // 0: freshet.wire.Frame.offer:type_name -> freshet.wire.Offer
@@ -4479,56 +4623,58 @@ var file_wire_proto_depIdxs = []int32{
 	0,  // 9: freshet.wire.Claim.kind:type_name -> freshet.wire.Claim.Kind
 	3,  // 10: freshet.wire.Claims.claims:type_name -> freshet.wire.Claim
 	3,  // 11: freshet.wire.Claims.seals:type_name -> freshet.wire.Claim
-	47, // 12: freshet.wire.Forwarding.partitions:type_name -> freshet.wire.Forwarding.PartitionsEntry
-	48, // 13: freshet.wire.Sublease.parts:type_name -> freshet.wire.Sublease.PartsEntry
+	48, // 12: freshet.wire.Forwarding.partitions:type_name -> freshet.wire.Forwarding.PartitionsEntry
+	49, // 13: freshet.wire.Sublease.parts:type_name -> freshet.wire.Sublease.PartsEntry
 	9,  // 14: freshet.wire.Health.complaints:type_name -> freshet.wire.Complaint
 	11, // 15: freshet.wire.Offer.others:type_name -> freshet.wire.Offer
 	13, // 16: freshet.wire.Message.position:type_name -> freshet.wire.Position
 	14, // 17: freshet.wire.Message.subscribe:type_name -> freshet.wire.Subscribe
-	29, // 18: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
-	40, // 19: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
+	30, // 18: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
+	41, // 19: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
 	19, // 20: freshet.wire.Message.unsubscribe:type_name -> freshet.wire.Unsubscribe
 	20, // 21: freshet.wire.Message.hurry:type_name -> freshet.wire.Hurry
 	23, // 22: freshet.wire.Message.check:type_name -> freshet.wire.Check
-	33, // 23: freshet.wire.Message.receipt:type_name -> freshet.wire.Receipt
-	38, // 24: freshet.wire.Message.verify:type_name -> freshet.wire.Verify
+	34, // 23: freshet.wire.Message.receipt:type_name -> freshet.wire.Receipt
+	39, // 24: freshet.wire.Message.verify:type_name -> freshet.wire.Verify
 	15, // 25: freshet.wire.Message.want_bases:type_name -> freshet.wire.WantBases
 	21, // 26: freshet.wire.Message.start:type_name -> freshet.wire.Start
 	27, // 27: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
-	31, // 28: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
-	34, // 29: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
-	35, // 30: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
-	36, // 31: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
-	37, // 32: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
+	32, // 28: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
+	35, // 29: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
+	36, // 30: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
+	37, // 31: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
+	38, // 32: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
 	26, // 33: freshet.wire.Message.end:type_name -> freshet.wire.End
 	24, // 34: freshet.wire.Message.checked:type_name -> freshet.wire.Checked
-	32, // 35: freshet.wire.Message.forwarded:type_name -> freshet.wire.Forwarded
-	39, // 36: freshet.wire.Message.verified:type_name -> freshet.wire.Verified
+	33, // 35: freshet.wire.Message.forwarded:type_name -> freshet.wire.Forwarded
+	40, // 36: freshet.wire.Message.verified:type_name -> freshet.wire.Verified
 	16, // 37: freshet.wire.Message.bases:type_name -> freshet.wire.Bases
-	34, // 38: freshet.wire.Message.partial_layer:type_name -> freshet.wire.Piece
-	41, // 39: freshet.wire.Message.question:type_name -> freshet.wire.Question
-	42, // 40: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
-	18, // 41: freshet.wire.Subscribe.fill:type_name -> freshet.wire.Fill
-	3,  // 42: freshet.wire.Subscribe.known:type_name -> freshet.wire.Claim
-	3,  // 43: freshet.wire.Subscribe.seal:type_name -> freshet.wire.Claim
-	34, // 44: freshet.wire.Subscribe.partial_layer:type_name -> freshet.wire.Piece
-	17, // 45: freshet.wire.Bases.bases:type_name -> freshet.wire.Base
-	25, // 46: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
-	22, // 47: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
-	28, // 48: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
-	27, // 49: freshet.wire.Digests.more:type_name -> freshet.wire.Digests
-	29, // 50: freshet.wire.Differences.more:type_name -> freshet.wire.Differences
-	30, // 51: freshet.wire.Rows.repair:type_name -> freshet.wire.Repair
-	31, // 52: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
-	30, // 53: freshet.wire.Piece.repair:type_name -> freshet.wire.Repair
-	3,  // 54: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
-	43, // 55: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
-	45, // 56: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	35, // 38: freshet.wire.Message.partial_layer:type_name -> freshet.wire.Piece
+	28, // 39: freshet.wire.Message.survey:type_name -> freshet.wire.Survey
+	42, // 40: freshet.wire.Message.question:type_name -> freshet.wire.Question
+	43, // 41: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
+	18, // 42: freshet.wire.Subscribe.fill:type_name -> freshet.wire.Fill
+	3,  // 43: freshet.wire.Subscribe.known:type_name -> freshet.wire.Claim
+	3,  // 44: freshet.wire.Subscribe.seal:type_name -> freshet.wire.Claim
+	35, // 45: freshet.wire.Subscribe.partial_layer:type_name -> freshet.wire.Piece
+	17, // 46: freshet.wire.Bases.bases:type_name -> freshet.wire.Base
+	25, // 47: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
+	22, // 48: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
+	29, // 49: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
+	27, // 50: freshet.wire.Digests.more:type_name -> freshet.wire.Digests
+	29, // 51: freshet.wire.Survey.scope:type_name -> freshet.wire.Scope
+	30, // 52: freshet.wire.Differences.more:type_name -> freshet.wire.Differences
+	31, // 53: freshet.wire.Rows.repair:type_name -> freshet.wire.Repair
+	32, // 54: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
+	31, // 55: freshet.wire.Piece.repair:type_name -> freshet.wire.Repair
+	3,  // 56: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
+	44, // 57: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
+	46, // 58: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -4559,6 +4705,7 @@ func file_wire_proto_init() {
 		(*Message_Verified)(nil),
 		(*Message_Bases)(nil),
 		(*Message_PartialLayer)(nil),
+		(*Message_Survey)(nil),
 		(*Message_Question)(nil),
 		(*Message_Answer)(nil),
 	}
@@ -4568,7 +4715,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -48,8 +48,7 @@ func (l *Loader) Finish() {
 
 // reserve gives an empty index room for so many keys, if they are evenly spread. For any others it grows as usual.
 func (x *index) reserve(keys int) {
-	// A segment's share varies by about a hundredth, and should stay below splitAt.
-	x.depth = uint8(min(bits.Len(uint(keys/(splitAt*15/16))), maxDepth))
+	x.depth = depthFor(keys)
 	x.directory = make([]*segment, 1<<x.depth)
 	x.bytes = 8 * int64(len(x.directory)-1)
 	for place := range x.directory {
@@ -60,3 +59,6 @@ func (x *index) reserve(keys int) {
 		x.bytes += s.bytes()
 	}
 }
+
+// depthFor returns the depth of the segments for so many keys. A segment's share varies by about a hundredth, and should stay below splitAt.
+func depthFor(keys int) uint8 { return uint8(min(bits.Len(uint(keys/(splitAt*15/16))), maxDepth)) }

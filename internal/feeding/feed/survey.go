@@ -1,0 +1,124 @@
+package feed
+
+import (
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
+	"github.com/larkfeed/freshet/internal/storage/store"
+)
+
+// Between sites no row crosses until the opening comparison is over, and that reads every row at both ends. In order of key
+// each read misses the cache, and each few thousand rows cost a round trip. So a large table is first surveyed: both ends
+// go through it side by side in the order of its memory, and add each row to the sum of its range. The comparison then asks about
+// those sums, hundreds at a time, and reads again only the ranges that differ.
+//
+// A surveyed sum is as good as a fresh one, because neither end's subject changes meanwhile. The sender sends no rows, so its
+// belief stands, and a receiver ends the session if another writes. Whatever else disturbs a survey only makes ranges differ.
+
+const (
+	// surveyWork is the cost of surveying one row, in the units of a walk's step.
+	surveyWork = 8
+	// mostSurveyBits limits a survey's sums to 12 MB. That is enough for 500 million rows.
+	mostSurveyBits = 20
+	// A range of over crowdedRangeRows is read again, and narrowed if need be. Its listing could otherwise hold the lock for long.
+	crowdedRangeRows = 2 * firstRangeRows
+	// These replace the usual limits on a question and on those under way, while most answers need no rows to be read.
+	surveyedRanges, mostSurveyedUnanswered = 128, 2 * maxUnanswered
+)
+
+// survey is one end's sums of all of a table's ranges. It is made in parts, each of an equal share of the slots.
+type survey struct {
+	table *rowset.Table
+	scope scope
+	bits  int
+	sums  []uint64
+	rows  []uint32 // in each range
+	// done counts the parts that have been added, and next is the slot at which the last of them ended.
+	done, parts uint32
+	next        store.Slot
+}
+
+func newSurvey(table *rowset.Table, within scope, bits int, parts uint32) *survey {
+	return &survey{table: table, scope: within, bits: bits, sums: make([]uint64, 1<<bits), rows: make([]uint32, 1<<bits), parts: parts}
+}
+
+// addPart adds the next part. held returns what the receiver holds of the row in a slot.
+func (s *survey) addPart(held func(store.Slot) holding) {
+	s.done++
+	end := store.Slot(uint64(s.table.Slots()) * uint64(s.done) / uint64(s.parts))
+	for slot := range s.table.InSlots(s.next, end) {
+		h := held(slot)
+		prefix := h.key.Range(s.bits).Prefix
+		s.rows[prefix]++
+		if s.scope.covers(h) {
+			s.sums[prefix] += h.digest()
+		}
+	}
+	s.next = end
+}
+
+// answers reports whether the survey has the sums of a table's ranges of some width. It may be nil.
+func (s *survey) answers(table *rowset.Table, within scope, bits int) bool {
+	return s != nil && s.done == s.parts && s.table == table && s.scope == within && s.bits == bits
+}
+
+// surveyPartRows returns how many slots one part should have.
+func (p *Partition) surveyPartRows() int { return max(int(p.step/surveyWork), 1) }
+
+// needsSurvey reports whether the opening comparison has come to a table that is still to be surveyed.
+func (s *Sender) needsSurvey() bool {
+	c := s.opening
+	if s.state != Comparing || s.feed.eager || len(c.todo) == 0 {
+		return false
+	}
+	next := c.todo[len(c.todo)-1]
+	isWhole := next.next == 0 && next.end == 1<<next.bits && !next.narrowed
+	isLarge := next.table.Len() > s.feed.partition.surveyPartRows() && next.bits <= mostSurveyBits && !next.table.ID().Dense()
+	mayAgree := 2*next.theirRows >= next.table.Len()
+	return isWhole && isLarge && mayAgree && !c.survey.answers(next.table, c.scope, next.bits)
+}
+
+// asksFromSurvey reports whether the next question is about surveyed ranges, of which few have been found to differ.
+func (c *comparison) asksFromSurvey() bool {
+	return len(c.todo) > 0 && c.differsLittle && c.survey.answers(c.todo[len(c.todo)-1].table, c.scope, c.todo[len(c.todo)-1].bits)
+}
+
+// continueSurvey adds one part, and returns the message that has the receiver do the same.
+func (s *Sender) continueSurvey() *wire.Message {
+	f, c := s.feed, s.opening
+	if f.hasUnsentShared() {
+		f.stopSharing(whenLogged) // the sums are of what the backlog says that the receiver holds
+	}
+	whole := c.todo[len(c.todo)-1]
+	table := whole.table
+	if c.survey == nil || c.survey.table != table {
+		parts := max(int(table.Slots()), whole.theirRows)/f.partition.surveyPartRows() + 1
+		c.survey = newSurvey(table, c.scope, whole.bits, uint32(parts))
+	}
+	part := &wire.Survey{
+		Table: uint64(table.ID()), Bits: uint32(whole.bits), Scope: c.scope.message(), Part: c.survey.done, Parts: c.survey.parts,
+	}
+	c.survey.addPart(func(slot store.Slot) holding {
+		return c.belief(f, refOf(table, slot), f.partition.Rows.Read(table, slot))
+	})
+	return &wire.Message{Body: &wire.Message_Survey{Survey: part}}
+}
+
+// applySurvey adds the receiver's share of one part. It declines a survey whose parts would hold
+// its lock for long, as when it has far more free slots than the sender. It then answers from its rows.
+func (r *Receiver) applySurvey(part *wire.Survey) error {
+	const mostPartRows = 4 * int(defaultStep/surveyWork)
+	table, err := r.partition.rowTableNamed(part.Table)
+	if err != nil || r.state != Comparing || part.Bits > mostSurveyBits || part.Part >= part.Parts {
+		return errMalformed
+	}
+	if part.Part == 0 {
+		r.survey = newSurvey(table, scopeOf(part.Scope), int(part.Bits), part.Parts)
+	}
+	s := r.survey
+	if s == nil || s.table != table || s.done != part.Part || s.parts != part.Parts || int(uint32(table.Slots())/s.parts) > mostPartRows {
+		r.survey = nil
+		return nil
+	}
+	s.addPart(func(slot store.Slot) holding { return s.scope.holding(r.partition.Rows.Read(table, slot)) })
+	return nil
+}

@@ -1,0 +1,90 @@
+package feed
+
+import (
+	"math"
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/feeding/coding"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// surveyedPair is a pair that has had one session, and whose table is large enough for a survey of ten parts.
+func surveyedPair(t *testing.T) deltaPair {
+	p := newDeltaPair(t)
+	p.from.SetStep(deltaRows * int(surveyWork))
+	p.load(p.from)
+	p.session(1)
+	p.to.Rows.Advance(1)
+	return p
+}
+
+// reopen runs a new session until the receiver lacks nothing. Each message passes through meanwhile, and is lost if that says so.
+// It returns how many rows the sender read in order of key, and how many ranges differed.
+func (p deltaPair) reopen(meanwhile func(*wire.Message) (lost bool)) (scanned, differed int) {
+	receiver, request := p.to.Subscribe()
+	sender := p.feed.Open(0, request)
+	context, scratch := Context{Decoder: new(coding.Decoder)}, new(Scratch)
+	for !sender.Idle() {
+		for _, message := range sender.Next(0, Pace{Bytes: 6 << 10, BytesPerSecond: math.Inf(1)}, scratch, nil) {
+			if meanwhile(message) {
+				continue
+			}
+			reply, err := receiver.Handle(context, message)
+			if reply != nil {
+				differed += len(reply.Listed) + len(reply.Split)
+				err = sender.HandleDifferences(0, reply)
+			}
+			if err != nil {
+				p.Fatal(err)
+			}
+		}
+	}
+	p.expectSameRows()
+	return sender.opening.rowsRead, differed
+}
+
+// loseInFlight changes some rows, and has the feed believe that they arrived.
+func (p deltaPair) loseInFlight(rows uint64, version row.Version) {
+	table := p.from.Rows.Table(deltaTable)
+	for id := range rows {
+		value := make([]byte, deltaTable.Width())
+		p.from.Merge(table, row.Row{Key: deltaTable.Key(id), Version: version, Value: value}, Arrival{})
+		slot, _ := table.Find(deltaTable.Key(id))
+		p.feed.forget(refOf(table, slot))
+	}
+	p.from.Rows.Advance(version)
+}
+
+func TestASurveyFindsTheRowsThatWereLostInFlightAndReadsNoOthersAgain(t *testing.T) {
+	const lost = 5
+	p := surveyedPair(t)
+	p.loseInFlight(lost, 2)
+	if scanned, differed := p.reopen(func(*wire.Message) bool { return false }); scanned > 0 || differed == 0 || differed > lost {
+		t.Errorf("%d rows were read in order of key, and %d ranges differed", scanned, differed)
+	}
+}
+
+func TestRowsThatChangeOrAreAddedDuringASurveyMakeNoRangeDiffer(t *testing.T) {
+	p, version := surveyedPair(t), row.Version(1)
+	_, differed := p.reopen(func(message *wire.Message) bool {
+		if message.GetSurvey() != nil {
+			version++
+			p.train(p.from, uint64(version)*deltaRows, version, 0.001)
+		}
+		return false
+	})
+	if version < 10 || differed > 0 {
+		t.Errorf("%d ranges differed after %d parts", differed, version-1)
+	}
+}
+
+func TestAReceiverThatMissesAPartOfASurveyAnswersFromItsRows(t *testing.T) {
+	p := surveyedPair(t)
+	p.train(p.from, 0, 2, 0.001)
+	p.session(2)
+	p.loseInFlight(1, 3)
+	if _, differed := p.reopen(func(message *wire.Message) bool { return message.GetSurvey().GetPart() == 1 }); differed == 0 || differed > 2 {
+		t.Errorf("%d ranges differed", differed)
+	}
+}
