@@ -192,7 +192,7 @@ func (r *refill) beginFetch(now time.Duration) bool {
 	receiver, request := f.rows.Subscribe()
 	request.CanCheck = false
 	request.TakesUnverified = true // our sender must vouch for each value
-	f.rows.AskForFill(request)
+	receiver.AskForFill(request)
 	f.receiver = receiver
 	r.fetch, r.tried = f, append(r.tried, host.Remote.Name)
 	message := &wire.Message{Body: &wire.Message_Subscribe{Subscribe: request}}
@@ -211,7 +211,11 @@ func (c *relayCopy) handleFetched(host *replica.Peer, context feed.Context, mess
 	if f == nil || f.Peer != host || f.Number != message.Session {
 		return
 	}
+	_, _, before := f.rows.Rows.Size()
 	err := f.take(context, message, in.Receiver)
+	if _, _, after := f.rows.Rows.Size(); err == nil && c.Node.Outgrows(after-before) {
+		err = errors.New("this relay has no memory for more rows")
+	}
 	if err == nil && !c.Partition.Borrow(c.surplus(f, in.Receiver)) {
 		err = errors.New("feeds.memory has no room for more of its rows, so the rest will cross the link")
 	}
