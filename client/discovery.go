@@ -60,6 +60,7 @@ type server struct {
 	answered, isRelay atomic.Bool
 	// refusal is its latest, or nil.
 	refusal atomic.Pointer[refusal]
+	load    hostLoad
 
 	// Only discovery touches these.
 	// shards has all that the latest listings of its address gave. Any host can list another's address, so none may replace another.

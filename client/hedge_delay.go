@@ -12,7 +12,7 @@ const (
 	usualOver = 32
 	// denseHedge lengthens the wait for dense layers, which are slow by being large.
 	denseHedge = 100
-	// rowsForEachWait lengthens it for a large batch.
+	// rowsForEachWait lengthens it for a host that is asked for many rows.
 	rowsForEachWait = 4096
 )
 
@@ -20,11 +20,11 @@ const (
 // It learns only from answers, so a stalled host does not lengthen it, and an overloaded region does.
 type hedgeDelay struct{ least, usual atomic.Int64 }
 
-// heft is how many times longer than a small one a lookup may take.
-func (all results) heft() time.Duration {
-	heft := time.Duration(1 + all.count()/rowsForEachWait)
-	for _, rows := range all {
-		if rows.Table.Dimension == 0 {
+// heft is how many times longer than a small request one for these positions may take.
+func (all results) heft(positions []int) time.Duration {
+	heft := time.Duration(1 + len(positions)/rowsForEachWait)
+	for part := range all.byQuery(positions) {
+		if part.rows.Table.Dimension == 0 {
 			return max(heft, denseHedge)
 		}
 	}

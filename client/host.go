@@ -228,6 +228,9 @@ func beginCall(ctx context.Context, pool *direct.Pool, connection *grpc.ClientCo
 	c := hostCall{pool: pool, connection: connection, region: region, question: q, began: time.Now()}
 	if ctx.Err() == nil {
 		q.CallerTimeUs = c.began.UnixMicro()
+		if deadline, limited := ctx.Deadline(); limited {
+			q.TimeoutUs = uint64(max(deadline.Sub(c.began).Microseconds(), 1))
+		}
 		c.Call = pool.Begin(q.LookupManyRequest)
 	}
 	return c

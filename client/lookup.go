@@ -41,9 +41,8 @@ type lookup struct {
 	unanswered int
 	waiting    []*request
 	failures   []error
-	// slowAt is when the requests that are waiting count as slow, and slowAfter the time between two such moments.
-	slowAt    time.Time
-	slowAfter time.Duration
+	// deadline is zero if there is none.
+	deadline time.Time
 	// inline is the requests that the calling goroutine has sent itself, which it does while sendsInline is set.
 	inline      []*request
 	sendsInline bool
@@ -67,10 +66,17 @@ type lookup struct {
 type request struct {
 	positions []int     // in the lookup
 	asked     []*server // for these rows so far; the last is this request's
-	sent      time.Time
-	hedged    bool // the rows have been passed on to other hosts
-	repeated  bool // its host has refused these rows, with others
-	apart     bool // it is for one partition, of an answer that expired
+	sent      time.Time // or, while it is held, when it was made
+	// held says that its call has not begun, because its host is full.
+	held bool
+	// dueAt is when it counts as slow, and after that when to look again for a host to ask, or for rows to renew.
+	dueAt time.Time
+	// heft is that of all the rows that its host was asked for at once, and turns is nil if those fit in one call.
+	heft     time.Duration
+	turns    *semaphore.Weighted
+	hedged   bool // the rows have been passed on to other hosts
+	repeated bool // its host has refused these rows, with others
+	apart    bool // it is for one partition, of an answer that expired
 	// wasSilent says that its host was, when it was sent.
 	wasSilent bool
 	// unplaced is the positions for which there was no other host at the time.
@@ -93,17 +99,8 @@ func newLookup(view *routes, hedgeDelay *hedgeDelay, rows results) *lookup {
 }
 
 func (l *lookup) run(ctx context.Context) error {
-	defer func() {
-		if l.background != nil {
-			l.endBackground()
-		}
-	}()
-	left := time.Duration(math.MaxInt64)
-	if deadline, limited := ctx.Deadline(); limited {
-		left = time.Until(deadline)
-	}
-	l.slowAfter = l.hedgeDelay.waitWithin(l.rows.heft(), left)
-	l.slowAt = time.Now().Add(l.slowAfter)
+	defer l.abandon()
+	l.deadline, _ = ctx.Deadline()
 	l.sendsInline = l.rows.isSmall()
 	l.ask(ctx, l.rows.positions(), &request{})
 	l.sendsInline = false
@@ -135,30 +132,53 @@ func (l *lookup) askAgainForExpired(ctx context.Context) (asked bool) {
 	return asked
 }
 
-// wait takes answers until none is needed, or none can come. After each hedge delay it asks other hosts too, and renews old answers.
+// wait takes answers until none is needed, or none can come.
 func (l *lookup) wait(ctx context.Context) {
 	for l.unanswered > 0 && slices.ContainsFunc(l.waiting, l.isAwaited) && ctx.Err() == nil {
+		first := slices.MinFunc(l.waiting, func(a, b *request) int { return a.dueAt.Compare(b.dueAt) })
 		select {
 		case <-ctx.Done():
 		case r := <-l.finished:
 			l.finish(ctx, r)
-		case <-time.After(time.Until(l.slowAt)):
-			l.slowAt = time.Now().Add(l.slowAfter)
-			for _, r := range l.waiting {
-				if !r.hedged {
-					r.host().noteSilence()
-				}
-				l.passOn(ctx, r)
-			}
-			l.renew(ctx)
+		case <-time.After(time.Until(first.dueAt)):
+			l.reviewDue(ctx, time.Now())
 		}
 	}
+}
+
+// reviewDue asks other hosts for the rows of slow requests, as far as the budget allows, and renews old answers.
+func (l *lookup) reviewDue(ctx context.Context, now time.Time) {
+	for _, r := range slices.Clone(l.waiting) {
+		switch {
+		case r.dueAt.After(now):
+		case r.held:
+			l.reviewHeld(ctx, r, now)
+		default:
+			r.dueAt = now.Add(l.patience(r, now))
+			if !r.hedged && l.mayAskOthers(r, now) {
+				r.host().noteSilence()
+				l.passOn(ctx, r)
+			}
+		}
+	}
+	l.renew(ctx)
+}
+
+// patience is how long a request may take from now before it counts as slow.
+func (l *lookup) patience(r *request, now time.Time) time.Duration {
+	left := time.Duration(math.MaxInt64)
+	if !l.deadline.IsZero() {
+		left = l.deadline.Sub(now)
+	}
+	return l.hedgeDelay.waitWithin(r.heft, left)
 }
 
 // isAwaited reports whether a request is for a row that the lookup lacks. No lookup waits only to renew one.
 func (l *lookup) isAwaited(r *request) bool {
 	return slices.ContainsFunc(r.positions, func(i int) bool { return l.sources[i] == nil })
 }
+
+func (l *lookup) has(i int) bool { return l.sources[i] != nil }
 
 func (l *lookup) wants(i int) bool { return l.sources[i] == nil || l.sources[i].ageing }
 
@@ -257,7 +277,7 @@ func (l *lookup) choose(now time.Time, p partition.ID, before []*server) *server
 		well = likeliest(doubtful, p)
 	}
 	if len(well) > 0 && len(before) < l.triesAllowed(before) {
-		return well[l.turn%len(well)]
+		return l.sparest(well, now)
 	}
 	for i, host := range before {
 		askedOnce := slices.Index(before, host) == i && !slices.Contains(before[i+1:], host)
@@ -308,29 +328,29 @@ func provenOf(hosts []*server) []*server {
 
 // send makes as many calls as a request needs, which as a rule is one.
 func (l *lookup) send(ctx context.Context, whole request) {
-	var turns *semaphore.Weighted
+	whole.heft = l.rows.heft(whole.positions)
 	for rest := whole.positions; len(rest) > 0; {
-		part := whole
-		part.positions = rest[:l.rows.fitInOneCall(rest)]
-		rest = rest[len(part.positions):]
-		if turns == nil && len(rest) > 0 {
-			turns = semaphore.NewWeighted(callsInFlight)
+		fit := l.rows.fitInOneCall(rest)
+		if whole.turns == nil && fit < len(rest) {
+			whole.turns = semaphore.NewWeighted(callsInFlight)
 		}
-		l.call(ctx, &part, turns)
+		part := whole
+		part.positions, rest = rest[:fit], rest[fit:]
+		l.waiting = append(l.waiting, &part)
+		l.callIfRoom(ctx, &part, whole.sent)
 	}
 }
 
 // callsInFlight is how many of one request's calls a host has at a time. It would refuse more full ones as overload.
 const callsInFlight = 2
 
-// call makes one call of a request. turns is nil if that is the only one.
-func (l *lookup) call(ctx context.Context, r *request, turns *semaphore.Weighted) {
+// call makes one call of a request.
+func (l *lookup) call(ctx context.Context, r *request) {
 	if r.host().avoidUntil.Load() != nil {
 		r.host().avoid(r.sent)
 	}
 	r.wasSilent = r.host().isSilent()
-	l.waiting = append(l.waiting, r)
-	host, q := r.host(), l.rows.question(r.positions)
+	host, q, turns := r.host(), l.rows.question(r.positions), r.turns
 	q.ReleasesRevision = l.routes.releases.revision
 	if askedBefore := slices.Index(r.asked, host) < len(r.asked)-1; askedBefore || turns != nil {
 		l.inBackground(ctx, r, func(ctx context.Context) (hostAnswer, error) {
@@ -372,7 +392,9 @@ func (s *server) lookUpAfresh(ctx context.Context, q question) (hostAnswer, erro
 
 // finish takes an answer's rows, unless another host was quicker with them.
 func (l *lookup) finish(ctx context.Context, r *request) {
-	l.waiting = slices.DeleteFunc(l.waiting, func(other *request) bool { return other == r })
+	now := time.Now()
+	l.noteLoad(r, now)
+	l.stopWaiting(r)
 	l.noteState(r)
 	if r.err != nil {
 		l.failures = append(l.failures, r.err)
@@ -380,10 +402,11 @@ func (l *lookup) finish(ctx context.Context, r *request) {
 			l.unreachable = append(l.unreachable, r.host())
 		}
 		l.askAgainForWhatIsReady(ctx, r)
-		if r.hedged {
+		switch {
+		case r.hedged:
 			// It was slow before it failed. Only now has its host become one to dial afresh.
 			l.ask(ctx, r.unplaced, r)
-		} else {
+		case !isOverload(r.err) || l.mayAskOthers(r, now):
 			l.passOn(ctx, r)
 		}
 		return
@@ -391,7 +414,7 @@ func (l *lookup) finish(ctx context.Context, r *request) {
 	if !r.host().answered.Load() {
 		r.host().answered.Store(true)
 	}
-	l.hedgeDelay.learn(time.Since(r.sent), l.rows.heft())
+	l.hedgeDelay.learn(now.Sub(r.sent), max(r.heft, 1))
 	if !r.hedged && r.host().avoidUntil.Load() != nil {
 		r.host().avoidUntil.Store(nil)
 	}

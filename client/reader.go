@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/larkfeed/freshet/internal/network/reach"
 )
@@ -163,18 +161,44 @@ func (r *Reader) Lookup(ctx context.Context, table string, ids []uint64) (*Rows,
 // It makes one call to each host concerned, or more if that host's share is
 // over 65,536 rows or 64 MiB. Each dense table has a call of its own, and the layers that one host holds of it must fit in that.
 func (r *Reader) LookupMany(ctx context.Context, queries []Query) ([]*Rows, error) {
+	view, all, err := r.prepare(queries)
+	if err != nil {
+		return nil, err
+	}
+	return all, r.run(ctx, newLookup(view, &r.hedgeDelay, all))
+}
+
+// LookupLayerAfter is Lookup for one dense layer, which is fetched only if its version is above the given one.
+// Otherwise the answer has the layer's version, and an empty value.
+func (r *Reader) LookupLayerAfter(ctx context.Context, table string, id, version uint64) (*Rows, error) {
+	view, all, err := r.prepare([]Query{{table, []uint64{id}}})
+	if err != nil {
+		return nil, err
+	}
+	if all[0].Table.Dimension != 0 {
+		return nil, fmt.Errorf("table %q is not dense: use Lookup", table)
+	}
+	all[0].knownVersion = version
+	return all[0], r.run(ctx, newLookup(view, &r.hedgeDelay, all))
+}
+
+// prepare finds the tables of a lookup, in the routes that it will use.
+func (r *Reader) prepare(queries []Query) (*routes, results, error) {
 	view := r.routes.Load()
 	all, err := newResults(queries, func(name string) (Table, error) { return r.findTable(view, name) })
 	if err != nil {
 		r.doubtRoutes()
-		return nil, err
+		return nil, nil, err
 	}
 	all.noteWhereBaseIsMeant(queries, !r.presumed || view.releases.confirmed)
-	l := newLookup(view, &r.hedgeDelay, all)
-	err = l.run(ctx)
+	return view, all, nil
+}
+
+func (r *Reader) run(ctx context.Context, l *lookup) error {
+	err := l.run(ctx)
 	// An overloaded host is no news of the routes, and its relays need no more callers.
-	if slices.ContainsFunc(l.failures, func(err error) bool { return status.Code(err) != codes.ResourceExhausted }) {
+	if slices.ContainsFunc(l.failures, func(err error) bool { return !isOverload(err) }) {
 		r.doubtRoutes()
 	}
-	return l.rows, err
+	return err
 }

@@ -149,6 +149,7 @@ func (all results) question(positions []int) question {
 	for part := range all.byQuery(positions) {
 		q.Tables = append(q.Tables, part.rows.Table.Name)
 		q.MeansBase = q.MeansBase || part.rows.meansBase
+		q.KnownLayerVersion = part.rows.knownVersion // a dense table has a call of its own
 		q.Counts = append(q.Counts, uint32(len(part.positions)))
 		q.widths = append(q.widths, part.rows.Table.Width())
 		for _, position := range part.positions {
@@ -170,7 +171,7 @@ func (q question) check(sent time.Time, response *freshetv1.LookupManyResponse) 
 		return hostAnswer{}, fmt.Errorf("its answer does not fit %d rows of tables %q", len(q.Ids)/answer.WordBytes, q.Tables)
 	}
 	var damage error
-	if checksum != response.Checksum {
+	if checksum != response.Checksum || q.lacksLayer(response) {
 		damage = answer.ErrDamaged
 	}
 	expiry := expiryOf(sent, response.GoodFor)
@@ -178,6 +179,21 @@ func (q question) check(sent time.Time, response *freshetv1.LookupManyResponse) 
 		return hostAnswer{}, err
 	}
 	return hostAnswer{LookupManyResponse: response, expiry: expiry}, nil
+}
+
+// lacksLayer reports whether a host has left out a layer that was wanted. The checksum does not cover the version that was asked about.
+func (q question) lacksLayer(response *freshetv1.LookupManyResponse) bool {
+	first, lengths := 0, response.Lengths
+	for t, width := range q.widths {
+		for i := first; width == 0 && i < first+int(q.Counts[t]); i++ {
+			if lengths[0] == 0 && response.Found[i] != 0 && answer.Word(response.Versions, i) > q.KnownLayerVersion {
+				return true
+			}
+			lengths = lengths[1:]
+		}
+		first += int(q.Counts[t])
+	}
+	return false
 }
 
 // take copies rows out of the answer to a question for the given positions. It skips those that accept refuses.
@@ -195,7 +211,9 @@ func (all results) take(positions []int, from hostAnswer, accept func(position i
 				i := position - part.first
 				rows.Versions[i] = answer.Word(from.Versions, j)
 				rows.Found[i] = from.Found[j] != 0
-				rows.Hosts[i] = from.Host
+				if !rows.isLent {
+					rows.Hosts[i] = from.Host
+				}
 				if width == 0 {
 					rows.layers[i] = values[:size:size]
 				} else {

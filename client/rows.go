@@ -27,10 +27,17 @@ type Rows struct {
 	layers [][]byte
 	// meansBase says that the table is of the release base, and that the caller has chosen that one.
 	meansBase bool
+	// knownVersion is the one up to which the caller wants no layer's value.
+	knownVersion uint64
+	// isLent says that the columns are the caller's, and that there is none of Hosts; see Buffers.
+	isLent bool
 }
 
 // allocate makes the columns, with no row answered.
 func (r *Rows) allocate() {
+	if r.isLent {
+		return
+	}
 	r.Versions = make([]uint64, len(r.IDs))
 	r.Found = make([]bool, len(r.IDs))
 	r.Hosts = make([]string, len(r.IDs))
@@ -55,7 +62,10 @@ func (r *Rows) Value(i int) []byte {
 
 // forget makes the i-th row one that no host answered for.
 func (r *Rows) forget(i int) {
-	r.Versions[i], r.Found[i], r.Hosts[i] = 0, false, ""
+	r.Versions[i], r.Found[i] = 0, false
+	if !r.isLent {
+		r.Hosts[i] = ""
+	}
 	if width := r.Table.Width(); width == 0 {
 		r.layers[i] = nil
 	} else {

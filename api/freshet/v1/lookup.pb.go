@@ -227,8 +227,14 @@ type LookupManyRequest struct {
 	MeansBase bool `protobuf:"varint,5,opt,name=means_base,json=meansBase,proto3" json:"means_base,omitempty"`
 	// As in LookupRequest.
 	ReleasesRevision uint64 `protobuf:"varint,6,opt,name=releases_revision,json=releasesRevision,proto3" json:"releases_revision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// On a direct connection, the microseconds for which the caller will wait, or 0 for no limit. A host that gets to
+	// the call later refuses it with DEADLINE_EXCEEDED, and reads no row. By gRPC, the call's own deadline does that.
+	TimeoutUs uint64 `protobuf:"varint,7,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"`
+	// Leaves out the values of dense layers whose version is this or lower. Such a layer is found, and has a length
+	// of 0, also in the checksum. The caller must check that no layer with a higher version comes without a value.
+	KnownLayerVersion uint64 `protobuf:"fixed64,8,opt,name=known_layer_version,json=knownLayerVersion,proto3" json:"known_layer_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LookupManyRequest) Reset() {
@@ -299,6 +305,20 @@ func (x *LookupManyRequest) GetMeansBase() bool {
 func (x *LookupManyRequest) GetReleasesRevision() uint64 {
 	if x != nil {
 		return x.ReleasesRevision
+	}
+	return 0
+}
+
+func (x *LookupManyRequest) GetTimeoutUs() uint64 {
+	if x != nil {
+		return x.TimeoutUs
+	}
+	return 0
+}
+
+func (x *LookupManyRequest) GetKnownLayerVersion() uint64 {
+	if x != nil {
+		return x.KnownLayerVersion
 	}
 	return 0
 }
@@ -725,7 +745,7 @@ const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"\x04host\x18\x05 \x01(\tR\x04host\x124\n" +
 	"\bgood_for\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\agoodFor\x12\x16\n" +
 	"\x06region\x18\a \x01(\tR\x06region\x12\x1a\n" +
-	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\xc7\x01\n" +
+	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\x96\x02\n" +
 	"\x11LookupManyRequest\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\rR\x06counts\x12\x10\n" +
@@ -733,7 +753,10 @@ const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"\x0ecaller_time_us\x18\x04 \x01(\x10R\fcallerTimeUs\x12\x1d\n" +
 	"\n" +
 	"means_base\x18\x05 \x01(\bR\tmeansBase\x12+\n" +
-	"\x11releases_revision\x18\x06 \x01(\x04R\x10releasesRevision\"\xf6\x01\n" +
+	"\x11releases_revision\x18\x06 \x01(\x04R\x10releasesRevision\x12\x1d\n" +
+	"\n" +
+	"timeout_us\x18\a \x01(\x04R\ttimeoutUs\x12.\n" +
+	"\x13known_layer_version\x18\b \x01(\x06R\x11knownLayerVersion\"\xf6\x01\n" +
 	"\x12LookupManyResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x01(\fR\x06values\x12\x1a\n" +
 	"\bversions\x18\x02 \x01(\fR\bversions\x12\x14\n" +

@@ -89,21 +89,21 @@ func (r *Reader) LookupMany(now func() time.Duration, model partition.Model, tab
 	return nil
 }
 
-// LayerBytes adds up the present sizes of the dense layers among some keys. It reads no value, and proves nothing:
-// the layers may have been replaced by the time that they are looked up.
-func (r *Reader) LayerBytes(model partition.Model, tableOf []row.Table, keys []row.Key) (bytes int) {
+// LayerBytes adds up the present sizes of the dense layers among some keys whose versions are above known.
+// It reads no value, and proves nothing: the layers may have been replaced by the time that they are looked up.
+func (r *Reader) LayerBytes(model partition.Model, tableOf []row.Table, keys []row.Key, known row.Version) (bytes int) {
 	for i, key := range keys {
 		if !tableOf[i].Dense() {
 			continue
 		}
 		if c := r.node.Copy(model.Copy(partition.Of(key, len(r.views)))); c != nil {
-			bytes += c.valueBytes(tableOf[i], key)
+			bytes += c.valueBytes(tableOf[i], key, known)
 		}
 	}
 	return bytes
 }
 
-func (c *Copy) valueBytes(id row.Table, key row.Key) int {
+func (c *Copy) valueBytes(id row.Table, key row.Key, known row.Version) int {
 	c.RLock()
 	defer c.RUnlock()
 	table := c.Partition.Rows.Existing(id)
@@ -114,7 +114,10 @@ func (c *Copy) valueBytes(id row.Table, key row.Key) int {
 	if !present {
 		return 0
 	}
-	return len(table.Row(slot).Value)
+	if r := table.Row(slot).AtLeast(c.floor()); r.Version > known {
+		return len(r.Value)
+	}
+	return 0
 }
 
 // Expiry returns when the rows of the last successful Lookup may pass the bound, or NoExpiry.

@@ -5,12 +5,16 @@
 // network, where it takes memory. gRPC bounds neither, and tells a handler of
 // neither. A call that would add to either pile is refused with RESOURCE_EXHAUSTED.
 //
+// Only a few calls have a turn at a time. The rest wait here, where they keep no feed from a core or a lock,
+// and where one whose caller has gone is dropped before any work is done for it.
+//
 // What a client can hold by doing nothing, on any node, is bounded by a [Pool].
 package admission
 
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
@@ -38,6 +42,8 @@ const (
 
 // Limits are what a [Controller] allows.
 type Limits struct {
+	// Turns is how many calls may read rows at once.
+	Turns int
 	// QueueRows may be read for other calls between a call's arrival and its turn.
 	// It is a wait measured in work, so a machine that merely stalls refuses nothing.
 	QueueRows int64
@@ -51,6 +57,9 @@ var (
 	ErrUnsent = overloaded("too many answers are waiting for the network")
 )
 
+// ErrCallerGone is for a call whose answer nobody would read.
+var ErrCallerGone = status.Error(codes.DeadlineExceeded, "the caller had stopped waiting before the lookup's turn came: give the shard more hosts, or lookups more time")
+
 func overloaded(how string) error {
 	return status.Errorf(codes.ResourceExhausted, "overloaded: %s: ask another host of the shard, or give it more hosts", how)
 }
@@ -59,12 +68,17 @@ func overloaded(how string) error {
 type Controller struct {
 	limits Limits
 	read   atomic.Int64 // rows, ever
-	room   room
+	// turns has an element for each call that has one.
+	turns chan struct{}
+	room  room
 }
 
 // New returns a controller that has admitted no call yet.
 func New(limits Limits) *Controller {
-	return &Controller{limits: limits, room: room{size: limits.UnsentBytes, free: limits.UnsentBytes, held: map[Client]*account{}}}
+	return &Controller{
+		limits: limits, turns: make(chan struct{}, limits.Turns),
+		room: room{size: limits.UnsentBytes, free: limits.UnsentBytes, held: map[Client]*account{}},
+	}
 }
 
 // Call is an admitted call, and the context to serve it in. One goroutine uses it.
@@ -72,6 +86,8 @@ type Call struct {
 	context.Context
 	controller *Controller
 	arrived    int64 // by Gate.read
+	// GoneAt is when the caller stops waiting, for a call whose context does not tell. Zero is never.
+	GoneAt time.Time
 	// Buffer is nil until the call has been given room.
 	Buffer *Buffer
 }
@@ -100,13 +116,36 @@ func (ctl *Controller) Enter(ctx context.Context) context.Context {
 // Requeue is for a call that has waited for something other than a core. It counts as having arrived now.
 func (c *Call) Requeue() { c.arrived = c.controller.read.Load() }
 
+// TakeTurn waits until the call may read rows. Unless it returns an error, EndTurn must follow, before any wait for the network.
+func (c *Call) TakeTurn() error {
+	ctl := c.controller
+	select {
+	case ctl.turns <- struct{}{}:
+	default:
+		select {
+		case ctl.turns <- struct{}{}:
+		case <-c.Done():
+			return ErrCallerGone
+		}
+	}
+	switch {
+	case c.Err() != nil || !c.GoneAt.IsZero() && time.Until(c.GoneAt) <= 0:
+		c.EndTurn()
+		return ErrCallerGone
+	case ctl.read.Load()-c.arrived > ctl.limits.QueueRows:
+		c.EndTurn()
+		return ErrQueue
+	}
+	return nil
+}
+
+// EndTurn lets the next call read.
+func (c *Call) EndTurn() { <-c.controller.turns }
+
 // Begin comes before the work of an answer, and returns a buffer for it of the given
 // length. Whoever sends the answer, or gives up on it, puts back c.Buffer.
 func (c *Call) Begin(rows, bytes int) ([]byte, error) {
 	ctl := c.controller
-	if ctl.read.Load()-c.arrived > ctl.limits.QueueRows {
-		return nil, ErrQueue
-	}
 	from, _ := peer.FromContext(c.Context)
 	c.Buffer = ctl.room.take(from.AuthInfo.(Client), bytes)
 	if c.Buffer == nil {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"context"
 	"errors"
 	"runtime"
 	"slices"
@@ -10,7 +11,7 @@ import (
 	"google.golang.org/grpc/peer"
 )
 
-var limits = Limits{QueueRows: 1000, UnsentBytes: 1 << 20}
+var limits = Limits{Turns: 2, QueueRows: 1000, UnsentBytes: 1 << 20}
 
 type client struct{ evicted bool }
 
@@ -36,15 +37,24 @@ func TestAFullPoolEvictsTheLeastRecentlyUsed(t *testing.T) {
 	}
 }
 
+func work(call *Call, rows int) error {
+	if err := call.TakeTurn(); err != nil {
+		return err
+	}
+	defer call.EndTurn()
+	_, err := call.Begin(rows, 0)
+	return err
+}
+
 func TestACallBehindTooMuchWorkIsRefused(t *testing.T) {
 	ctl := New(limits)
 	queue := []*Call{enter(t, ctl, new(client)), enter(t, ctl, new(client)), enter(t, ctl, new(client))}
 	for i, want := range []error{nil, nil, ErrQueue} {
-		if _, err := queue[i].Begin(600, 0); !errors.Is(err, want) {
+		if err := work(queue[i], 600); !errors.Is(err, want) {
 			t.Errorf("call %d got %v", i, err)
 		}
 	}
-	if _, err := enter(t, ctl, new(client)).Begin(5000, 0); err != nil {
+	if err := work(enter(t, ctl, new(client)), 5000); err != nil {
 		t.Errorf("a call that did not wait got %v", err)
 	}
 }
@@ -124,5 +134,51 @@ func TestEachClassHasOneSizeThatFits(t *testing.T) {
 			t.Fatalf("%d bytes get %d, in a class of %d", length, size, sizes[class])
 		}
 		sizes[class] = size
+	}
+}
+
+func TestOnlyAFewCallsHaveATurnAndNoneWhoseCallerHasGone(t *testing.T) {
+	ctl := New(limits)
+	late := enter(t, ctl, new(client))
+	late.GoneAt = time.Now()
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, call := range []*Call{late, From(ctl.Enter(ended))} {
+		if err := call.TakeTurn(); !errors.Is(err, ErrCallerGone) {
+			t.Fatalf("a call whose caller has gone got %v", err)
+		}
+	}
+	for range limits.Turns {
+		if err := enter(t, ctl, new(client)).TakeTurn(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	brief, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	if err := From(ctl.Enter(brief)).TakeTurn(); !errors.Is(err, ErrCallerGone) {
+		t.Errorf("a call that found every turn taken got %v", err)
+	}
+}
+
+// gRPC can keep a broken connection's buffers for as long as it likes.
+func TestBuffersOfEvictedClientsCountUntilTheyAreCollected(t *testing.T) {
+	const size = 8 << 20
+	ctl := New(Limits{UnsentBytes: size})
+	var kept []*Buffer
+	for range 100 {
+		if b := ctl.room.take(new(client), size/8); b != nil {
+			kept = append(kept, b)
+		}
+		for _, account := range ctl.room.held {
+			account.moved -= 2 * stalledAfter
+		}
+	}
+	if len(kept) != 8*stockFactor {
+		t.Errorf("there are %d buffers, each of an eighth of the room", len(kept))
+	}
+	for deadline := time.Now().Add(time.Minute); ctl.room.take(new(client), size/8) == nil; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("buffers that are garbage still count")
+		}
 	}
 }

@@ -14,8 +14,6 @@ import (
 const (
 	// leastBuffer is above the size under which gRPC does not put a buffer back.
 	leastBuffer = 2 << 10
-	// A room keeps one idle buffer of a size between these for good.
-	leastKept, mostKept = 256 << 10, 4 << 20
 	// Buffers come in 1<<stepBits sizes for each power of two.
 	stepBits     = 3
 	collectEvery = time.Second
@@ -35,10 +33,10 @@ const (
 // But twenty connections would take it all that way. So a client that holds little, and would be
 // refused, first evicts those that have stalled or hold far more than it asks for.
 type room struct {
-	pools [bits.UintSize << stepBits]sync.Pool // by size class
-	size  int64
-	// last is the large buffer that came back last. Unlike those in pools, every core finds it, and collections leave it.
-	last atomic.Pointer[Buffer]
+	size int64
+	// pools has the idle buffers below leastLarge, by size class.
+	pools [bits.UintSize << stepBits]sync.Pool
+	large stock
 
 	mu        sync.Mutex
 	free      int64
@@ -60,6 +58,8 @@ type account struct {
 type Buffer struct {
 	bytes []byte
 	class int
+	// isIdle is for a large buffer; see stock.
+	isIdle atomic.Bool
 	*debt
 }
 
@@ -87,24 +87,25 @@ func (r *room) take(client Client, length int) *Buffer {
 	if borrower == nil {
 		return nil
 	}
-	b := r.reuse(class)
-	if b == nil {
-		b = &Buffer{bytes: make([]byte, size), class: class, debt: &debt{room: r}}
-		// When a connection breaks, gRPC drops its buffers without putting them back.
-		runtime.AddCleanup(b, (*debt).repay, b.debt)
+	charge := debt{room: r, account: borrower, bytes: int64(size)}
+	var b *Buffer
+	if size >= leastLarge {
+		b = r.large.take(class, size, stockFactor*r.size)
+	} else if b, _ = r.pools[class].Get().(*Buffer); b == nil {
+		b = newBuffer(class, size)
 	}
-	b.account, b.debt.bytes = borrower, int64(size)
+	if b == nil {
+		charge.repay()
+		return nil
+	}
+	*b.debt = charge
 	return b
 }
 
-// reuse returns an idle buffer of a size class or the next, or nil.
-func (r *room) reuse(class int) *Buffer {
-	last := r.last.Load()
-	fits := last != nil && (last.class == class || last.class == class+1)
-	if fits && r.last.CompareAndSwap(last, nil) {
-		return last
-	}
-	b, _ := r.pools[class].Get().(*Buffer)
+func newBuffer(class, size int) *Buffer {
+	b := &Buffer{bytes: make([]byte, size), class: class, debt: new(debt)}
+	// When a connection breaks, gRPC drops its buffers without putting them back.
+	runtime.AddCleanup(b, (*debt).repay, b.debt)
 	return b
 }
 
@@ -181,10 +182,9 @@ func (b *Buffer) Get(length int) *[]byte { return new(b.bytes[:length]) }
 // Put gives the buffer back.
 func (b *Buffer) Put(*[]byte) {
 	b.repay()
-	if leastKept <= len(b.bytes) && len(b.bytes) <= mostKept {
-		b = b.room.last.Swap(b)
-	}
-	if b != nil {
+	if len(b.bytes) >= leastLarge {
+		b.room.large.put(b)
+	} else {
 		b.room.pools[b.class].Put(b)
 	}
 }

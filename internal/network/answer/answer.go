@@ -34,7 +34,7 @@ func (s *Sum) Add(table row.Table, r row.Row) {
 	s.addValues(r.Value)
 }
 
-// AddWithoutValue adds a row that exists, for a listing that has no values.
+// AddWithoutValue adds a row that exists, for an answer that leaves its value out.
 func (s *Sum) AddWithoutValue(table row.Table, r row.Row) {
 	s.addHead(table.ID(r.Key), uint64(r.Version), true, 0)
 }

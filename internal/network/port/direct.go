@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
@@ -71,14 +72,18 @@ func (p *Port) acceptDirect(ctx context.Context) {
 }
 
 // directCaller is what caller is to a gRPC call. It is an admission.Client.
-type directCaller struct{ *connection }
+type directCaller struct {
+	*connection
+	// lastCall is when CallerGoneAt was last asked.
+	lastCall *time.Time
+}
 
 func (directCaller) AuthType() string { return "tls" }
 
 // serveDirect answers one call after another, until the connection breaks or a call is not permitted.
 func (p *Port) serveDirect(ctx context.Context, conn net.Conn) {
 	socket, holder := connectionOf(conn), holderOf(conn)
-	ctx = peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr(), AuthInfo: directCaller{socket}})
+	ctx = peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr(), AuthInfo: directCaller{socket, new(time.Time)}})
 	// Strangers must not take the room for large requests, so a role is checked before anything is read.
 	if p.admitDirect(conn, holder, "") != nil {
 		return

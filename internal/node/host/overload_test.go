@@ -17,10 +17,13 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/network/admission"
+	"github.com/larkfeed/freshet/internal/network/direct"
 	"github.com/larkfeed/freshet/internal/node/lookup"
 )
 
@@ -179,6 +182,31 @@ func TestAReaderTurnsFromAnOverloadedHostToAnother(t *testing.T) {
 		r.check(err)
 		if refusals.Load() == 0 {
 			return fmt.Errorf("the reader has not tried %s", full.Listen)
+		}
+		return nil
+	})
+}
+
+func TestAHostReadsNoRowForACallerThatHasGone(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t)
+	options := r.hostOptions(whole)
+	host, _ := r.startHost(options)
+	r.await(r.holds(host, "items", nil))
+	pool := direct.NewPool(direct.Target{Address: options.Listen, ClusterID: func() string { return "" }})
+	defer pool.Close()
+	request := &freshetv1.LookupManyRequest{Tables: []string{"items"}, Counts: []uint32{50_000}, Ids: make([]byte, 8*50_000)}
+	r.await(func() error {
+		pool.Grow("items")
+		_, err := pool.LookupMany(t.Context(), request)
+		return err
+	})
+	request.TimeoutUs = 1
+	r.await(func() error { // once in a while a host may get to a call within a microsecond
+		before := r.metric(options.Listen, answered)
+		_, err := pool.LookupMany(t.Context(), request)
+		if read := r.metric(options.Listen, answered) - before; status.Code(err) != codes.DeadlineExceeded || read > 0 {
+			return fmt.Errorf("it read %v rows, and the error is %w", read, err)
 		}
 		return nil
 	})

@@ -33,6 +33,8 @@ type batch struct {
 	// rowBytes is the size of the values, without dense layers, whose sizes only the store knows.
 	rowBytes  int
 	hasLayers bool
+	// knownLayers is the version up to which the caller wants no layer's value.
+	knownLayers row.Version
 	// expiry is when the rows that were read may pass the bound.
 	expiry time.Duration
 	// counter is told of tables and totals, which have an entry for each table that has ids.
@@ -71,7 +73,7 @@ func (b *batch) read(ctx context.Context, sum *answer.Sum, response *freshetv1.L
 	for {
 		size := b.rowBytes
 		if b.hasLayers {
-			size += b.reader.LayerBytes(b.model, b.tableOf, b.keys)
+			size += b.reader.LayerBytes(b.model, b.tableOf, b.keys, b.knownLayers)
 		}
 		if size > freshetv1.MaxLookupBytes {
 			return status.Errorf(codes.InvalidArgument, "ids: these layers come to %d bytes, and an answer holds %d: ask for fewer at a time",
@@ -113,6 +115,11 @@ func (b *batch) readInto(values, columns []byte, sum *answer.Sum, response *fres
 			answer.SetWord(response.Versions, i, uint64(r.Version))
 			if !r.Deleted() {
 				response.Found[i] = 1
+			}
+			if table.Dense() && !r.Deleted() && r.Version <= b.knownLayers {
+				sum.AddWithoutValue(table, r)
+				response.Lengths = append(response.Lengths, 0)
+				return
 			}
 			sum.Add(table, r)
 			if table.Dense() {

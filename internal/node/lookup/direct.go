@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/freshet/internal/network/admission"
 	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/network/direct"
+	"github.com/larkfeed/freshet/internal/network/port"
 )
 
 // longLookupRows take about a quarter of a millisecond, for which other lookups should not wait.
@@ -16,10 +17,11 @@ const longLookupRows = 512
 
 // answerDirectly is a port.DirectHandler. The answer's buffer counts against its client until it has been written.
 func (s *Service) answerDirectly(ctx context.Context, request *freshetv1.LookupManyRequest, to io.Writer) error {
+	call := admission.From(s.controller.Enter(ctx))
+	call.GoneAt = port.CallerGoneAt(ctx, request.TimeoutUs)
 	if len(request.Ids) >= longLookupRows*answer.WordBytes {
 		background.WatchNetwork()
 	}
-	call := admission.From(s.controller.Enter(ctx))
 	frame, err := s.frameFor(call, request)
 	if err == nil {
 		_, err = to.Write(frame)

@@ -16,6 +16,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/admission"
 	"github.com/larkfeed/freshet/internal/network/answer"
 )
 
@@ -71,10 +72,16 @@ func (s *Service) lookup(ctx context.Context, arrived time.Duration, sum *answer
 	if err != nil {
 		return nil, err
 	}
+	call := admission.From(ctx)
+	if err := call.TakeTurn(); err != nil {
+		return nil, err
+	}
+	defer call.EndTurn()
 	held := s.rows.Load()
 	b := held.batches.Get().(*batch)
 	defer held.batches.Put(b)
 	b.reset(callClock)
+	b.knownLayers = row.Version(request.KnownLayerVersion)
 	if err := s.fill(b, request); err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/admission"
 	"github.com/larkfeed/freshet/internal/network/answer"
 )
 
@@ -59,6 +60,11 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 	if err != nil {
 		return nil, err
 	}
+	call := admission.From(ctx)
+	if err := call.TakeTurn(); err != nil {
+		return nil, err
+	}
+	defer call.EndTurn()
 	held, table, err := s.find(callClock, request.Table, request.ReleasesRevision)
 	if err != nil {
 		return nil, err

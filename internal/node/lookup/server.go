@@ -30,15 +30,18 @@ const (
 )
 
 const (
-	// queueRowsPerCore take about a twentieth of a second. A feed waits in the same queue.
+	// turnsPerCore lets a small lookup pass a large one. A feed competes with only so many lookups.
+	turnsPerCore = 2
+	// queueRowsPerCore take about a twentieth of a second.
 	queueRowsPerCore = 2 * freshetv1.MaxLookupRows
 	// UnsentBytes is the most memory that answers may take while they wait for the network.
 	UnsentBytes = 4 * freshetv1.MaxLookupBytes
 )
 
 func newAdmissionController() *admission.Controller {
+	cores := runtime.GOMAXPROCS(0)
 	return admission.New(admission.Limits{
-		QueueRows: int64(queueRowsPerCore * runtime.GOMAXPROCS(0)), UnsentBytes: UnsentBytes,
+		Turns: turnsPerCore * cores, QueueRows: int64(queueRowsPerCore * cores), UnsentBytes: UnsentBytes,
 	})
 }
 

@@ -40,6 +40,11 @@ _spare: collections.deque[NDArray[np.uint8]] = collections.deque(maxlen=8)
 _MOST_SPARE_BYTES = 8 << 20
 
 
+def timeout_us(seconds: float) -> int:
+    """What a request says of the time that its lookup has left. No direct call is awaited for longer than TIMEOUT."""
+    return max(int(1e6 * min(seconds, TIMEOUT)), 1)
+
+
 class DirectCall:
     """One call on a socket that never blocks. Once it is over it has an answer or a refusal, or else it broke."""
 

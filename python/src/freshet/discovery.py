@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from freshet.credentials import Credentials
 from freshet.direct import Pool
 from freshet.errors import FreshetError
+from freshet.host_load import HostLoad
 from freshet.interrupts import close_or_abandon
 from freshet.node import ClusterPin, Node, describe
 from freshet.releases import Releases, release_of
@@ -63,6 +64,7 @@ class Host:
     shards: set[range] = field(default_factory=set)
     listed: float = 0
     direct: Pool | None = None
+    load: HostLoad = field(default_factory=HostLoad)
 
     def close(self) -> None:
         if self.direct:

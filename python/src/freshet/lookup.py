@@ -12,9 +12,10 @@ import numpy as np
 from google.rpc.status_pb2 import Status  # type: ignore[import-untyped]
 
 from freshet.arrays import Positions, split
-from freshet.direct import DirectCall
+from freshet.direct import DirectCall, timeout_us
 from freshet.discovery import Host, Refusal, Routes
 from freshet.errors import FreshetError, NotReadyError, explain
+from freshet.host_load import FAIR_WAIT, Spareness
 from freshet.inbox import Call, GrpcCall, Inbox, ThreadInbox, run_blocking
 from freshet.node import Node
 from freshet.results import DamagedAnswerError, Results
@@ -33,6 +34,13 @@ _PROVEN_COPIES = 2
 _MOST_FOUND_DEAD = 16
 #: How long a host that failed or stalled is asked last. Then one lookup tries it, and the rest follow if it answers.
 _AVOID_FOR = 1.0
+#: A request that found its host full looks again after as long as it has waited, within these bounds.
+#: So room goes mostly to the newest, whose callers can still use an answer.
+_LEAST_HOLD, _MOST_HOLD = 0.002, 0.02
+_HELD_BACK = (
+    "overloaded: calls have lately timed out or been refused, and this one found no room in half of its time: "
+    "give the shard more hosts, or lookups more time"
+)
 
 
 @dataclass
@@ -55,7 +63,7 @@ class HedgeDelay:
         self.usual += (took / heft - self.usual) / 32
 
 
-@dataclass
+@dataclass(eq=False)
 class _Request:
     """Asks one host for some of a lookup's rows."""
 
@@ -96,6 +104,7 @@ class Lookup:
         # Each set of holders goes through its waves by itself, so one that stalls costs only its own rows.
         self._unsent: dict[tuple[Host, ...], deque[Positions]] = {}
         self._waiting: dict[Call, _Request] = {}
+        self._held: list[_Request] = []  # whose calls have not begun, because their hosts are full
         self._finished = inbox or ThreadInbox()
         self._unreachable: set[Host] = set()
         self._found_dead: set[Host] = set()  # those that were out of reach, and not silent when they were asked
@@ -167,11 +176,14 @@ class Lookup:
             await self._wait(apart)
         except TimeoutError as error:
             self.failures.append(error)
+            for call, request in self._waiting.items():
+                self._note_timeout(call, request)
         finally:
             self._end()
 
     def _start(self, positions: Positions, apart: bool) -> None:
-        for request in self._waiting.values():  # which were taken over
+        for call, request in self._waiting.items():  # which were taken over
+            request.asked[-1].load.in_flight.add(call)
             positions = np.setdiff1d(positions, request.positions, assume_unique=True)
             request.slow_at = request.sent + self._patience(request)
         self._unsent = {}
@@ -198,14 +210,21 @@ class Lookup:
 
     def _awaited(self) -> Iterator[_Request]:
         """No lookup waits only to renew a row."""
-        return (request for request in self._waiting.values() if not self._rows.answered[request.positions].all())
+        return (request for request in self._open() if not self._rows.answered[request.positions].all())
+
+    def _open(self) -> list[_Request]:
+        return [*self._waiting.values(), *self._held]
+
+    def _stop_waiting(self, call: Call) -> _Request:
+        self._waiting[call].asked[-1].load.in_flight.discard(call)
+        return self._waiting.pop(call)
 
     def _cancel_overtaken(self) -> None:
         for call, request in list(self._waiting.items()):
             if self._answered(request):
                 self._finished.forget(call)
                 sheltered(call.cancel)
-                del self._waiting[call]
+                self._stop_waiting(call)
 
     def _heft(self, request: _Request) -> int:
         """How many times longer than a small one it may take."""
@@ -224,20 +243,22 @@ class Lookup:
         self._finished.forget_calls()
         if self._waiting or self._redialled:
             sheltered(self._hang_up)
+        self._held.clear()
         self._unreachable.clear()
         for request, _ in self._taken:
             request.renewed = False  # if it is still needed, its renewal has just been cancelled
 
     def _hang_up(self) -> None:
-        while self._waiting:
-            self._waiting.popitem()[0].cancel()
+        for call in list(self._waiting):
+            self._stop_waiting(call)
+            call.cancel()
         while self._redialled:
             self._redialled.pop().close()
 
     async def _wait(self, apart: bool) -> None:
         self._send_due_waves(apart)
         while any(self._awaited()):
-            until = min(self._deadline, *(request.slow_at for request in self._waiting.values()))
+            until = min(self._deadline, *(request.slow_at for request in self._open()))
             call = await self._finished.get(max(until - time.monotonic(), 0))
             if call in self._waiting:  # Any other was cancelled.
                 self._finish(call)
@@ -249,12 +270,42 @@ class Lookup:
         now = time.monotonic()
         if now >= self._deadline:
             raise TimeoutError("the hosts did not answer in time")
-        for request in [request for request in self._waiting.values() if request.slow_at <= now]:
-            if not request.hedged:
-                request.asked[-1].refusal = Refusal(now, [], silent=True)
+        for request in [request for request in self._open() if request.slow_at <= now]:
+            if request in self._held:
+                self._review_held(request, now)
+                continue
             request.slow_at = now + self._patience(request)
-            self._pass_on(request)
+            if not request.hedged and self._may_ask_others(request, now):
+                request.asked[-1].refusal = Refusal(now, [], silent=True)
+                self._pass_on(request)
         self._renew()
+
+    def _review_held(self, request: _Request, now: float) -> None:
+        """Sends it if there is room by now, or gives it up once half of its time is gone."""
+        self._held.remove(request)
+        if self._answered(request):
+            return
+        if not self._in_good_time(request, now):
+            self.failures.append(FreshetError(f"host {request.asked[-1].node.address}: {_HELD_BACK}"))
+            self.overloads += 1
+            return
+        if now - request.sent >= self._patience(request) and self._may_ask_others(request, now):
+            self._pass_on(request)  # The calls that fill its host may have stalled.
+        self._send(request)
+
+    def _may_ask_others(self, request: _Request, now: float) -> bool:
+        """Whether the budget allows a hedge or a retry. It does if no other host is left, since then none is made."""
+        others = self._choices(request.holders, request.asked)
+        return not others or others[0].load.spareness(now) == Spareness.ROOM_SPARE
+
+    def _in_good_time(self, request: _Request, now: float) -> bool:
+        return now - request.sent <= self._deadline - now
+
+    def _note_timeout(self, call: Call, request: _Request) -> None:
+        """Counts an unanswered call against its host, if the lookup's time has run out."""
+        now = time.monotonic()
+        if now >= self._deadline >= request.sent + FAIR_WAIT:
+            request.asked[-1].load.note_overload(call, request.sent, now)
 
     def _ask(self, positions: Positions, holders: tuple[Host, ...], before: tuple[Host, ...], apart: bool) -> bool:
         """Returns whether there was a host to ask."""
@@ -282,6 +333,12 @@ class Lookup:
 
     def _send(self, request: _Request, *, by_grpc: bool = False) -> None:
         *before, host = request.asked
+        now = time.monotonic()
+        if not by_grpc and host.load.spareness(now) == Spareness.FULL:
+            request.slow_at = now + max(_LEAST_HOLD, min(now - request.sent, self._hedge_delay.wait(1), _MOST_HOLD))
+            self._held.append(request)
+            return
+        request.sent, request.sent_by_wall = now, time.time()
         request.was_silent = host.is_silent()
         request.slow_at = request.sent + self._patience(request)
         if host.avoid_until:
@@ -293,6 +350,7 @@ class Lookup:
         request.question = self._rows.question(request.positions)
         request.question.caller_time_us = time.time_ns() // 1000
         request.question.releases_revision = self._routes.releases.revision
+        request.question.timeout_us = timeout_us(self._deadline - now)
         pool = host.direct if not by_grpc and host not in before else None
         direct = pool.start(request.question) if pool else None
         try:
@@ -303,6 +361,7 @@ class Lookup:
             self._pass_on(request)
             return
         self._waiting[call] = request
+        host.load.in_flight.add(call)
         self._finished.watch(call)
 
     def _choices(self, holders: tuple[Host, ...], before: tuple[Host, ...]) -> list[Host]:
@@ -322,12 +381,12 @@ class Lookup:
         if len(before) >= _MAX_COPIES - _PROVEN_COPIES:
             proven = [host for host in left if (host.answered or host.is_relay) and host.ready]
             well = [host for host in proven if now > host.avoid_until] or proven or well
-        return well or left or [host for host in self._unreachable if before.count(host) == 1]
+        return _sparest(well or left or [host for host in self._unreachable if before.count(host) == 1], now)
 
     def _finish(self, call: Call) -> None:
         """Takes an answer's rows, unless another host was quicker with them."""
-        request = self._waiting.pop(call)
-        host = request.asked[-1]
+        request = self._stop_waiting(call)
+        host, now, overloaded = request.asked[-1], time.monotonic(), False
         if isinstance(call, DirectCall) and call.answer is None and call.refusal is None:
             self._send(request, by_grpc=True)  # The connection broke, which says nothing of the host yet.
             return
@@ -371,8 +430,14 @@ class Lookup:
                 self.failures.append(FreshetError(f"host {host.node.address}: {error}"))
             if not refusal and error.code in (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.CANCELLED):
                 self._unreachable.add(host)
-            self.overloads += error.code == grpc.StatusCode.RESOURCE_EXHAUSTED
+            overloaded = error.code in (grpc.StatusCode.RESOURCE_EXHAUSTED, grpc.StatusCode.DEADLINE_EXCEEDED)
+            self.overloads += overloaded
+            if error.code == grpc.StatusCode.RESOURCE_EXHAUSTED:
+                host.load.note_overload(call, request.sent, now)
+            else:
+                self._note_timeout(call, request)
         else:
+            host.load.note_answer(in_good_time=self._in_good_time(request, now))
             host.answered = True
             if isinstance(call, DirectCall):
                 call.recycle()
@@ -385,7 +450,7 @@ class Lookup:
         if request.unplaced and not self._answered(request):
             # It was slow before it failed. Only now has its host become one to dial afresh.
             self._ask(request.positions, request.holders, request.asked, request.apart)
-        else:
+        elif not overloaded or self._may_ask_others(request, now):
             self._pass_on(request)
 
     def _ask_again_for_what_is_ready(self, request: _Request, partitions: list[int]) -> None:
@@ -411,6 +476,13 @@ class Lookup:
 
     def _answered(self, request: _Request) -> bool:
         return not self._wanted[request.positions].any()
+
+
+def _sparest(hosts: list[Host], now: float) -> list[Host]:
+    """Those that can take most."""
+    spareness = [host.load.spareness(now) for host in hosts]
+    most = max(spareness, default=Spareness.FULL)
+    return [host for host, has in zip(hosts, spareness, strict=True) if has == most]
 
 
 def _ready_partitions(refusal: NotReady) -> list[int]:

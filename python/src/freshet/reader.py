@@ -158,6 +158,17 @@ class Reader:
         """
         return run_blocking(self._look_up(ids, ThreadInbox()))
 
+    def lookup_layer_after(self, table: str, layer: int, version: int) -> Rows:
+        """Like lookup for one dense layer, which is fetched only if its version is above the given one.
+
+        Otherwise the answer has the layer's version, and no values.
+        """
+        if not self.table(table).dense:
+            raise ValueError(f"table {table!r} is not dense: use lookup")
+        if not 0 <= version < 2**64:
+            raise ValueError(f"got the version {version}: give that of an earlier answer, or 0")
+        return run_blocking(self._look_up({table: [layer]}, ThreadInbox(), int(version)))[table]
+
     async def lookup_async(self, table: str, ids: Array) -> Rows:
         """Like lookup, for asyncio."""
         return (await self.lookup_many_async({table: ids}))[table]
@@ -166,17 +177,17 @@ class Reader:
         """Like lookup_many, for asyncio. Any event loop may call it, and cancelling it ends its calls."""
         return await self._look_up(ids, LoopInbox())
 
-    async def _look_up(self, ids: Mapping[str, Array], inbox: Inbox) -> dict[str, Rows]:
+    async def _look_up(self, ids: Mapping[str, Array], inbox: Inbox, known_layer_version: int = 0) -> dict[str, Rows]:
         if not ids:
             return {}
         asked, routes = self._check(ids), self._routes
         small = SmallLookup(asked, routes, inbox)
         try:
-            tables = await small.run(until=small.sent + min(self._hedge_delay.wait(1), self.timeout))
+            tables = await small.run(small.sent + min(self._hedge_delay.wait(1), self.timeout), self.timeout)
             if tables is not None:
                 self._hedge_delay.learn(time.monotonic() - small.sent, 1)
                 return {name: tables[table.name] for name, (table, _) in zip(ids, asked, strict=True)}
-            results = Results(asked)
+            results = Results(asked, known_layer_version)
             lookup = Lookup(results, routes, self._hedge_delay, inbox)
             lookup.take_over(small)
             await lookup.run_async(small.sent + self.timeout, lambda: self._routes)

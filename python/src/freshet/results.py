@@ -37,7 +37,8 @@ class Results:
     Dense layers have width zero, so they come first, with one position each.
     """
 
-    def __init__(self, asked: Sequence[tuple[Table, Ids]]) -> None:
+    def __init__(self, asked: Sequence[tuple[Table, Ids]], known_layer_version: int = 0) -> None:
+        self._known_layer_version = known_layer_version
         ordered = sorted(asked, key=lambda each: each[0].width)
         counts = [len(ids) for _, ids in ordered]
         self._tables = [table for table, _ in ordered]
@@ -98,6 +99,7 @@ class Results:
             counts=[count for count in counts if count],
             ids=self.ids[positions].tobytes(),
             means_base=any(table._means_base for table in self._tables),
+            known_layer_version=self._known_layer_version,
         )
 
     def take(
@@ -111,7 +113,10 @@ class Results:
         if lengths != (8 * count, count, count, widths.sum()):
             raise FreshetError(f"the answer of host {answer.host} does not fit {count} rows of {question.tables}")
         versions, found = np.frombuffer(packed_versions, "<u8"), np.frombuffer(packed_found, np.uint8) != 0
-        if answer.checksum != lookup_checksum(question, versions, found * (1 + widths), values, answer.good_for):
+        checksum = lookup_checksum(question, versions, found * (1 + widths), values, answer.good_for)
+        # The checksum does not cover the version that was asked about.
+        lacks_layer = is_layer and found[0] and not widths[0] and int(versions[0]) > self._known_layer_version
+        if answer.checksum != checksum or lacks_layer:
             raise DamagedAnswerError(f"the answer of host {answer.host} was damaged in memory, there or here")
         if is_layer:
             self._set_layer(positions[0], values)

@@ -4,6 +4,7 @@ A call of NumPy costs as much as several rows do in plain Python, and a Lookup m
 So this uses lists and bytes. It deals with no failure: whatever else happens, a Lookup takes over its calls.
 """
 
+import math
 import random
 import struct
 import time
@@ -14,7 +15,7 @@ import numpy as np
 
 from freshet.answers import checksum_of_heads
 from freshet.arrays import Ids
-from freshet.direct import DirectCall
+from freshet.direct import DirectCall, timeout_us
 from freshet.discovery import Host, Routes
 from freshet.inbox import Inbox
 from freshet.rows import Rows
@@ -57,9 +58,9 @@ class SmallLookup:
         self._rows: dict[int, tuple[memoryview, int, bool]] = {}
         self._good_for = float("inf")
 
-    async def run(self, until: float) -> dict[str, Rows] | None:
+    async def run(self, until: float, timeout: float) -> dict[str, Rows] | None:
         """Returns the rows by table, or None if a Lookup must take over. The inbox then has all the calls."""
-        if not self._suits or not self._send():
+        if not self._suits or not self._send(timeout):
             return None
         over: list[DirectCall] = []
         while len(over) < len(self.calls):
@@ -82,7 +83,7 @@ class SmallLookup:
         for call in self.calls:
             call.cancel()
 
-    def _send(self) -> bool:
+    def _send(self, timeout: float) -> bool:
         """Returns whether every row has been asked for."""
         shares = self._share_out()
         means_base = any(table._means_base for table, _ in self._asked)
@@ -92,6 +93,7 @@ class SmallLookup:
                 counts=share.counts.values(),
                 ids=struct.pack(f"<{len(share.ids)}Q", *share.ids),
                 caller_time_us=time.time_ns() // 1000,
+                timeout_us=timeout_us(timeout),
                 means_base=means_base,
                 releases_revision=self._routes.releases.revision,
             )
@@ -118,6 +120,8 @@ class SmallLookup:
                     well = [host for host in holders if host.ready and self.sent > host.avoid_until]
                     host = _random.choice(well) if well else None
                     if host is None or host.avoid_until or host.is_silent() or host in refusing:
+                        return []
+                    if host.load.limit(self.sent) < math.inf:  # Only a Lookup counts its calls.
                         return []
                     share = shares[place] = Share(holders, host, [], [], [], {})
                 share.positions.append(position)

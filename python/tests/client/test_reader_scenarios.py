@@ -20,6 +20,7 @@ from freshet import Format, Reader, UnansweredError
 from freshet.answers import lookup_checksum
 from freshet.direct import Pool
 from freshet.discovery import Discovery, Host
+from freshet.host_load import HostLoad, Spareness
 from freshet.node import ClusterPin
 from freshet.small_lookup import MOST_ROWS
 from freshet.table import Table
@@ -137,3 +138,83 @@ def test_reader_scenarios(scenario, way, monkeypatch, request):
         assert np.array_equal(rows.answered, np.isin(rows.table.partitions(ids, 4), scenario["answered"]))
         assert np.array_equal(rows.values.view(np.uint64)[:, 0], ids * rows.answered)
         assert np.array_equal(rows.versions, ids * rows.answered)
+
+
+# A reader sends less to hosts that are overloaded. client/overload_test.go has the same tests.
+
+
+@pytest.fixture
+def reader_of(monkeypatch):
+    made = []
+
+    def make(*descriptions, **settings):
+        calls = []
+        hosts = [
+            Host(StandIn(each, calls), "europe", not each.get("doubted"), shards={range(4)}) for each in descriptions
+        ]
+        routes = Discovery._routes(SimpleNamespace(_hosts=dict(enumerate(hosts))), TABLES, 4)
+        discovery = SimpleNamespace(first_routes=lambda *_: routes, refresh=lambda _: routes, close=lambda: None)
+        monkeypatch.setattr("freshet.reader.Discovery", lambda *_: discovery)
+        made.append(Reader("stand-in:1", **settings))
+        return made[-1], calls
+
+    yield make
+    for reader in made:
+        reader.close()
+        assert not any(host.load.in_flight for host in reader._routes.hosts())
+
+
+async def failures_at_once(reader, count):
+    answers = await asyncio.gather(*(reader.lookup_async("items", [1]) for _ in range(count)), return_exceptions=True)
+    return [answer for answer in answers if isinstance(answer, Exception)]
+
+
+@pytest.mark.parametrize("fault", ["overloaded", "stalled"])
+def test_retries_and_hedges_stop_while_every_host_is_overloaded(reader_of, fault):
+    reader, calls = reader_of(*[{"fault": fault}] * 4, hedge=0.001, timeout=0.04)
+    for _ in range(40):
+        with pytest.raises(UnansweredError):
+            reader.lookup("items", [1])
+    assert len(calls) <= 80
+
+
+def test_a_host_whose_calls_time_out_is_sent_few_at_a_time(reader_of):
+    reader, calls = reader_of({"fault": "stalled"}, timeout=0.2)
+    assert len(asyncio.run(failures_at_once(reader, 1))) == 1
+    failures = asyncio.run(failures_at_once(reader, 200))
+    assert [type(failure) for failure in failures] == [UnansweredError] * 200
+    assert len(calls) <= 40
+
+
+def test_lookups_that_are_held_back_are_answered_once_there_is_room(reader_of):
+    reader, calls = reader_of({}, timeout=60)
+    (host,) = reader._routes.hosts()
+    host.load.in_flight.add("another")
+    host.load.note_overload("another", time.monotonic(), time.monotonic() + 3600)  # So time does not raise the limit.
+
+    async def look_up():
+        lookups = asyncio.create_task(failures_at_once(reader, 50))
+        await asyncio.sleep(0.05)
+        assert not calls
+        host.load.in_flight.clear()
+        return await lookups
+
+    assert not asyncio.run(look_up())
+
+
+def test_one_stalled_host_leaves_the_budget_for_any_number_of_hedges(reader_of):
+    reader, _ = reader_of({"fault": "stalled"}, {"doubted": True}, hedge=0.001, timeout=60)
+    assert not asyncio.run(failures_at_once(reader, 200))
+
+
+def test_a_limit_halves_once_for_calls_that_fail_together_and_then_recovers():
+    load = HostLoad()
+    load.in_flight.update(range(16))
+    for call in range(16):
+        load.note_overload(call, sent=0, now=1)
+        load.in_flight.remove(call)
+    assert (load.limit(1), load.spareness(1)) == (8, Spareness.ROOM_ONLY)
+    assert (load.limit(3), load.spareness(3)) == (32, Spareness.ROOM_SPARE)
+    for _ in range(21):
+        load.note_answer(in_good_time=True)
+    assert (int(load.limit(1)), load.spareness(1)) == (10, Spareness.ROOM_SPARE)

@@ -362,7 +362,7 @@ class Ranker(ConnectedModule):
 
     def _has_changed(self, reader: Reader, table: str) -> bool:
         """If not, the layer that serves is at least as new as the host's, and so is good for as long."""
-        layer = reader.lookup(table, [0])
+        layer = reader.lookup_layer_after(table, 0, 2**64 - 1)  # Only its version comes.
         if not layer.found[0] or int(layer.versions[0]) > self.versions.get(table, -1):
             return True
         lifetimes = self._refresher.lifetimes

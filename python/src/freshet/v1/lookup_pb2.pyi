@@ -42,20 +42,24 @@ class LookupResponse(_message.Message):
     def __init__(self, values: _Optional[bytes] = ..., versions: _Optional[_Iterable[int]] = ..., found: _Optional[_Iterable[bool]] = ..., lengths: _Optional[_Iterable[int]] = ..., host: _Optional[str] = ..., good_for: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., region: _Optional[str] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class LookupManyRequest(_message.Message):
-    __slots__ = ("tables", "counts", "ids", "caller_time_us", "means_base", "releases_revision")
+    __slots__ = ("tables", "counts", "ids", "caller_time_us", "means_base", "releases_revision", "timeout_us", "known_layer_version")
     TABLES_FIELD_NUMBER: _ClassVar[int]
     COUNTS_FIELD_NUMBER: _ClassVar[int]
     IDS_FIELD_NUMBER: _ClassVar[int]
     CALLER_TIME_US_FIELD_NUMBER: _ClassVar[int]
     MEANS_BASE_FIELD_NUMBER: _ClassVar[int]
     RELEASES_REVISION_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_US_FIELD_NUMBER: _ClassVar[int]
+    KNOWN_LAYER_VERSION_FIELD_NUMBER: _ClassVar[int]
     tables: _containers.RepeatedScalarFieldContainer[str]
     counts: _containers.RepeatedScalarFieldContainer[int]
     ids: bytes
     caller_time_us: int
     means_base: bool
     releases_revision: int
-    def __init__(self, tables: _Optional[_Iterable[str]] = ..., counts: _Optional[_Iterable[int]] = ..., ids: _Optional[bytes] = ..., caller_time_us: _Optional[int] = ..., means_base: bool = ..., releases_revision: _Optional[int] = ...) -> None: ...
+    timeout_us: int
+    known_layer_version: int
+    def __init__(self, tables: _Optional[_Iterable[str]] = ..., counts: _Optional[_Iterable[int]] = ..., ids: _Optional[bytes] = ..., caller_time_us: _Optional[int] = ..., means_base: bool = ..., releases_revision: _Optional[int] = ..., timeout_us: _Optional[int] = ..., known_layer_version: _Optional[int] = ...) -> None: ...
 
 class LookupManyResponse(_message.Message):
     __slots__ = ("values", "versions", "found", "lengths", "host", "good_for", "region", "checksum")

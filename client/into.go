@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+)
+
+// Buffers is a caller's own memory for [Reader.LookupInto]. Each column has the first query's rows, then the second's, and so on.
+// A column may be longer than is needed, and the rest is left as it is. None holds pointers, so they may lie outside Go's heap.
+type Buffers struct {
+	// Values gets the rows end to end, each as wide as its table's, with zeros for a row that was not found.
+	Values []byte
+	// Versions gets what [Rows.Versions] would have.
+	Versions []uint64
+	Found    []bool
+	// Answered is false for a row that no host answered for. It may be nil, if an error is all that the caller wants to know.
+	Answered []bool
+}
+
+// LookupInto is [Reader.LookupMany] into memory that the caller has, which need not be cleared first. It does not take dense tables.
+//
+// If it returns an error, each row that no host answered for is zeros and not found. But if a table is unknown or
+// a column too short, nothing has been written. It never touches the queries or the buffers after it has returned.
+func (r *Reader) LookupInto(ctx context.Context, queries []Query, into Buffers) error {
+	view, all, err := r.prepare(queries)
+	if err != nil {
+		return err
+	}
+	if err := into.lendTo(all); err != nil {
+		return err
+	}
+	l := newLookup(view, &r.hedgeDelay, all)
+	err = r.run(ctx, l)
+	if err != nil {
+		all.forget(slices.DeleteFunc(all.positions(), l.has))
+	}
+	if into.Answered != nil {
+		for i := range l.sources {
+			into.Answered[i] = l.has(i)
+		}
+	}
+	return err
+}
+
+// lendTo gives each query its part of the columns, unless they are too short.
+func (b Buffers) lendTo(all results) error {
+	count, bytes := all.count(), 0
+	for _, rows := range all {
+		if rows.Table.Dimension == 0 {
+			return fmt.Errorf("table %q is dense, and only a host knows a layer's size: use Lookup or LookupLayerAfter", rows.Table.Name)
+		}
+		bytes += len(rows.IDs) * rows.Table.Width()
+	}
+	if len(b.Values) < bytes || len(b.Versions) < count || len(b.Found) < count || b.Answered != nil && len(b.Answered) < count {
+		return fmt.Errorf("the buffers are too short: give %d bytes of Values, and %d entries of each other column", bytes, count)
+	}
+	for _, rows := range all {
+		count, bytes := len(rows.IDs), len(rows.IDs)*rows.Table.Width()
+		rows.Values, b.Values = b.Values[:bytes:bytes], b.Values[bytes:]
+		rows.Versions, b.Versions = b.Versions[:count:count], b.Versions[count:]
+		rows.Found, b.Found = b.Found[:count:count], b.Found[count:]
+		rows.isLent = true
+	}
+	return nil
+}
