@@ -102,12 +102,12 @@ func TestAmongEqualsOnlyAClientThatHasStalledIsEvicted(t *testing.T) {
 	var buffers []*Buffer
 	for i := range 256 {
 		buffers = append(buffers, ctl.room.take(&clients[i], 4<<10))
-		ctl.room.held[&clients[i]].moved += time.Hour // however slowly this test runs
+		ctl.room.held[&clients[i]].moved = time.Now().Add(time.Hour) // however slowly this test runs
 	}
 	if ctl.room.take(&clients[256], 4<<10) != nil {
 		t.Error("room was taken from a client that is reading")
 	}
-	ctl.room.held[&clients[7]].moved -= time.Hour + 2*stalledAfter
+	ctl.room.held[&clients[7]].moved = time.Now().Add(-2 * stalledAfter)
 	if ctl.room.take(&clients[256], 4<<10) == nil || !clients[7].evicted {
 		t.Error("a client that has stalled keeps its room")
 	}
@@ -170,7 +170,7 @@ func TestBuffersOfEvictedClientsCountUntilTheyAreCollected(t *testing.T) {
 			kept = append(kept, b)
 		}
 		for _, account := range ctl.room.held {
-			account.moved -= 2 * stalledAfter
+			account.moved = time.Now().Add(-2 * stalledAfter)
 		}
 	}
 	if len(kept) != 8*stockFactor {

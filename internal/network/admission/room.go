@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
 const (
@@ -49,7 +47,7 @@ type account struct {
 	client Client
 	bytes  int64
 	// moved is when it last took an answer, or began to hold one.
-	moved time.Duration
+	moved time.Time
 	// evicted says that its bytes have been written off.
 	evicted bool
 }
@@ -113,7 +111,7 @@ func newBuffer(class, size int) *Buffer {
 func (r *room) lend(client Client, bytes int64) (borrower *account, evicted []Client) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now := clock.Now()
+	now := time.Now()
 	borrower = r.held[client]
 	if borrower == nil {
 		borrower = &account{client: client, moved: now}
@@ -140,7 +138,7 @@ func (r *room) lend(client Client, bytes int64) (borrower *account, evicted []Cl
 }
 
 // worstHoarder returns whom to evict so that a client can borrow, or nil.
-func (r *room) worstHoarder(now time.Duration, borrower *account, bytes int64) *account {
+func (r *room) worstHoarder(now time.Time, borrower *account, bytes int64) *account {
 	if borrower.bytes >= r.size/modestParts {
 		return nil
 	}
@@ -149,7 +147,7 @@ func (r *room) worstHoarder(now time.Duration, borrower *account, bytes int64) *
 		if other == borrower {
 			continue
 		}
-		if now-other.moved > stalledAfter && (slowest == nil || other.moved < slowest.moved) {
+		if now.Sub(other.moved) > stalledAfter && (slowest == nil || other.moved.Before(slowest.moved)) {
 			slowest = other
 		}
 		if other.bytes > hoardFactor*(borrower.bytes+bytes) && (largest == nil || other.bytes > largest.bytes) {
@@ -170,7 +168,7 @@ func (d *debt) repay() {
 	}
 	r.free += d.bytes
 	borrower.bytes -= d.bytes
-	borrower.moved = clock.Now()
+	borrower.moved = time.Now()
 	if borrower.bytes == 0 {
 		delete(r.held, borrower.client)
 	}

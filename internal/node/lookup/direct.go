@@ -12,8 +12,8 @@ import (
 	"github.com/larkfeed/freshet/internal/network/port"
 )
 
-// longLookupRows take about a quarter of a millisecond, for which other lookups should not wait.
-const longLookupRows = 512
+// longLookupRows take about a millisecond, for which other lookups should not wait. For fewer, waking a thread costs more than it saves.
+const longLookupRows = 2048
 
 // answerDirectly is a port.DirectHandler. The answer's buffer counts against its client until it has been written.
 func (s *Service) answerDirectly(ctx context.Context, request *freshetv1.LookupManyRequest, to io.Writer) error {

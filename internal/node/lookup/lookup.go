@@ -54,12 +54,12 @@ func (s *Service) LookupMany(ctx context.Context, request *freshetv1.LookupManyR
 
 // serve returns an answer that lacks only its checksum, and adds the rows to sum.
 func (s *Service) serve(ctx context.Context, sum *answer.Sum, request *freshetv1.LookupManyRequest) (*freshetv1.LookupManyResponse, error) {
-	start := clock.Now()
+	start, timed := clock.Now(), time.Now() // only the first is a system call
 	response, err := s.lookup(ctx, start, sum, request)
 	if err == nil {
 		s.rows.Load().Pacer.LookedUp(start)
 	}
-	s.metrics.record(len(request.Ids)/answer.WordBytes, clock.Now()-start, err)
+	s.metrics.record(len(request.Ids)/answer.WordBytes, time.Since(timed), err)
 	return response, err
 }
 
@@ -90,8 +90,9 @@ func (s *Service) lookup(ctx context.Context, arrived time.Duration, sum *answer
 	if err != nil {
 		return nil, s.Refuse(err)
 	}
-	response.GoodFor = callClock.goodFor(b.expiry)
-	if err := held.CheckStillServed(clock.Now(), request.MeansBase || len(request.Ids) == 0, request.Tables...); err != nil {
+	now := clock.Now()
+	response.GoodFor = callClock.goodFor(now, b.expiry)
+	if err := held.CheckStillServed(now, request.MeansBase || len(request.Ids) == 0, request.Tables...); err != nil {
 		return nil, s.Refuse(err)
 	}
 	b.count(request.Counts, response.Found)
@@ -151,12 +152,12 @@ func (s *Service) fill(b *batch, request *freshetv1.LookupManyRequest) error {
 	return nil
 }
 
-// goodFor returns the time that is left until an answer's expiry, or nil if it has none.
-func (c callClock) goodFor(expiry time.Duration) *durationpb.Duration {
+// goodFor returns the time that is left from now, by the node's clock, until an answer's expiry, or nil if it has none.
+func (c callClock) goodFor(now, expiry time.Duration) *durationpb.Duration {
 	if expiry == serving.NoExpiry {
 		return nil
 	}
-	return durationpb.New(expiry - c.now())
+	return durationpb.New(expiry - now - c.jump)
 }
 
 // find returns the shard and the named table, or a gRPC error.

@@ -120,7 +120,7 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 	case slices.Contains(held.Partitions(), at.partition+1):
 		page.NextPageToken = cursor{partition: at.partition + 1}.token(held.Partitions())
 	}
-	page.GoodFor = callClock.goodFor(expiry)
+	page.GoodFor = callClock.goodFor(clock.Now(), expiry)
 	page.Checksum = sum.OfScan(request, page)
 	return page, nil
 }
