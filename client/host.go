@@ -246,6 +246,9 @@ func (c hostCall) finish(ctx context.Context) (hostAnswer, error) {
 		if !errors.Is(err, direct.ErrNoConnection) {
 			return checked, err
 		}
+		if ctx.Err() != nil {
+			return hostAnswer{}, hostError(c.connection, status.FromContextError(ctx.Err()).Err())
+		}
 	}
 	checked, err := lookUpByGRPC(ctx, c.connection, c.region, c.question)
 	if err == nil {

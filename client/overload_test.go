@@ -138,3 +138,18 @@ func TestACallIsSlowByItsOwnRowsAndNotByItsLookups(t *testing.T) {
 		t.Errorf("the first of %d calls is slow after %v", len(l.waiting), l.waiting[0].dueAt.Sub(l.waiting[0].sent))
 	}
 }
+
+func TestADirectCallThatIsNoLongerWantedIsNotRepeatedByGRPC(t *testing.T) {
+	var calls atomic.Int64
+	host := scenarioRoutes(t, []scenarioHost{{Fault: "stalled"}}, &calls, true).holders[0][0]
+	ctx, cancel := context.WithCancel(t.Context())
+	q := results{{Table: scenarioTable("items"), IDs: []uint64{1}}}.question([]int{0})
+	call := beginCall(ctx, host.direct, host.connection, "", q)
+	for call.sendInline(); calls.Load() == 0; {
+		time.Sleep(time.Millisecond)
+	}
+	cancel()
+	if _, err := call.finish(ctx); err == nil || calls.Load() != 1 {
+		t.Errorf("%d calls gave %v", calls.Load(), err)
+	}
+}
