@@ -31,6 +31,7 @@ func (r *Reader) LookupInto(ctx context.Context, queries []Query, into Buffers) 
 		return err
 	}
 	l := newLookup(view, &r.hedgeDelay, all)
+	defer l.release()
 	err = r.run(ctx, l)
 	if err != nil {
 		all.forget(slices.DeleteFunc(all.positions(), l.has))

@@ -35,7 +35,7 @@ type lookup struct {
 	routes     *routes
 	hedgeDelay *hedgeDelay
 	rows       results
-	partitions []partition.ID   // by position
+	*workspace
 	refusing   map[*server]bool // the hosts that are ready only for other models
 	turn       int              // picks among equally good hosts
 	unanswered int
@@ -52,8 +52,6 @@ type lookup struct {
 	finished      chan *request
 	// answered is the requests whose rows were taken.
 	answered []*request
-	// sources has, for each row, the request from whose answer it was taken, or nil.
-	sources []*request
 	// askedAgain says that rows have expired in this lookup, and were asked for again.
 	askedAgain bool
 	// unreachable is the hosts whose connection was down.
@@ -81,8 +79,6 @@ type request struct {
 	wasSilent bool
 	// unplaced is the positions for which there was no other host at the time.
 	unplaced []int
-	// taken is the positions that were filled from its answer.
-	taken []int
 	// ageing says that its answer has used up half of its time, so that a newer one is wanted.
 	ageing bool
 
@@ -93,8 +89,8 @@ type request struct {
 
 func newLookup(view *routes, hedgeDelay *hedgeDelay, rows results) *lookup {
 	return &lookup{
-		routes: view, hedgeDelay: hedgeDelay, rows: rows, partitions: rows.partitions(len(view.holders)),
-		turn: rand.Int(), unanswered: rows.count(), sources: make([]*request, rows.count()), refusing: view.refusingHosts(rows),
+		routes: view, hedgeDelay: hedgeDelay, rows: rows, workspace: takeWorkspace(rows, len(view.holders)),
+		turn: rand.Int(), unanswered: rows.count(), refusing: view.refusingHosts(rows),
 	}
 }
 
@@ -102,7 +98,7 @@ func (l *lookup) run(ctx context.Context) error {
 	defer l.abandon()
 	l.deadline, _ = ctx.Deadline()
 	l.sendsInline = l.rows.isSmall()
-	l.ask(ctx, l.rows.positions(), &request{})
+	l.ask(ctx, l.positions, &request{})
 	l.sendsInline = false
 	l.rows.allocate() // while the hosts work
 	l.awaitInline(ctx)
@@ -124,7 +120,7 @@ func (l *lookup) askAgainForExpired(ctx context.Context) (asked bool) {
 	for _, r := range l.forgetExpired() {
 		spent := r.apart && l.askedAgain
 		if !spent && ctx.Err() == nil {
-			l.askApart(ctx, r.taken, []*server{r.host()})
+			l.askApart(ctx, r.positions, []*server{r.host()})
 			asked = true
 		}
 	}
@@ -199,7 +195,7 @@ func (l *lookup) renew(ctx context.Context) {
 
 // stillFrom returns the positions that have a request's answer, and no later one.
 func (l *lookup) stillFrom(r *request) []int {
-	return slices.DeleteFunc(slices.Clone(r.taken), func(i int) bool { return l.sources[i] != r })
+	return slices.DeleteFunc(slices.Clone(r.positions), func(i int) bool { return l.sources[i] != r })
 }
 
 // ask sends each wanted row to the best of its hosts that an earlier request has not tried. It returns those that have none.
@@ -226,7 +222,7 @@ func (l *lookup) ask(ctx context.Context, positions []int, earlier *request) (un
 	}
 	shares := make([][]int, len(hosts))
 	for s, size := range sizes {
-		shares[s] = make([]int, 0, size)
+		shares[s] = l.newList(size)
 	}
 	for _, i := range positions {
 		if l.wants(i) {
@@ -418,7 +414,6 @@ func (l *lookup) finish(ctx context.Context, r *request) {
 	if !r.hedged && r.host().avoidUntil.Load() != nil {
 		r.host().avoidUntil.Store(nil)
 	}
-	r.taken = make([]int, 0, len(r.positions))
 	l.rows.take(r.positions, r.answer, func(i int) bool {
 		if !l.wants(i) {
 			return false
@@ -427,7 +422,6 @@ func (l *lookup) finish(ctx context.Context, r *request) {
 			l.unanswered--
 		}
 		l.sources[i] = r
-		r.taken = append(r.taken, i)
 		return true
 	})
 	r.answer.recycle()
@@ -499,23 +493,20 @@ func (l *lookup) askApart(ctx context.Context, positions []int, asked []*server)
 	}
 }
 
-// forgetExpired gives up the rows that may have passed the bound while the lookup waited for others, and returns their requests.
+// forgetExpired gives up the rows that may have passed the bound while the lookup waited for others, and returns their requests, each with only those positions.
 func (l *lookup) forgetExpired() (expired []*request) {
 	for _, r := range l.answered {
-		if len(r.taken) == 0 {
-			continue
-		}
 		err := r.answer.expiry.check(r.answer.Host)
 		if err == nil {
 			continue
 		}
-		if r.taken = l.stillFrom(r); len(r.taken) > 0 {
+		if r.positions = l.stillFrom(r); len(r.positions) > 0 {
 			l.failures = append(l.failures, err)
-			l.rows.forget(r.taken)
-			for _, i := range r.taken {
+			l.rows.forget(r.positions)
+			for _, i := range r.positions {
 				l.sources[i] = nil
 			}
-			l.unanswered += len(r.taken)
+			l.unanswered += len(r.positions)
 			expired = append(expired, r)
 		}
 	}

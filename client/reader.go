@@ -165,7 +165,9 @@ func (r *Reader) LookupMany(ctx context.Context, queries []Query) ([]*Rows, erro
 	if err != nil {
 		return nil, err
 	}
-	return all, r.run(ctx, newLookup(view, &r.hedgeDelay, all))
+	l := newLookup(view, &r.hedgeDelay, all)
+	defer l.release()
+	return all, r.run(ctx, l)
 }
 
 // LookupLayerAfter is Lookup for one dense layer, which is fetched only if its version is above the given one.
@@ -179,7 +181,9 @@ func (r *Reader) LookupLayerAfter(ctx context.Context, table string, id, version
 		return nil, fmt.Errorf("table %q is not dense: use Lookup", table)
 	}
 	all[0].knownVersion = version
-	return all[0], r.run(ctx, newLookup(view, &r.hedgeDelay, all))
+	l := newLookup(view, &r.hedgeDelay, all)
+	defer l.release()
+	return all[0], r.run(ctx, l)
 }
 
 // prepare finds the tables of a lookup, in the routes that it will use.

@@ -67,9 +67,9 @@ func (all results) positions() []int {
 	return positions
 }
 
-// partitions returns the partition of each position, in a cluster that has count of them.
-func (all results) partitions(count int) []partition.ID {
-	partitions := make([]partition.ID, 0, all.count())
+// appendPartitions appends the partition of each position, in a cluster that has count of them.
+func (all results) appendPartitions(partitions []partition.ID, count int) []partition.ID {
+	partitions = slices.Grow(partitions, all.count())
 	for _, rows := range all {
 		table := rows.Table.id()
 		for _, id := range rows.IDs {
