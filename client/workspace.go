@@ -2,8 +2,8 @@ package client
 
 import (
 	"slices"
+	"sync"
 
-	"github.com/larkfeed/freshet/internal/machine/spare"
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
@@ -19,17 +19,11 @@ type workspace struct {
 	unused, room []int
 }
 
-// workspaceRowBytes is about what a workspace takes for each row.
-const workspaceRowBytes = 28
-
-var workspaces spare.Pool[workspace]
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 // takeWorkspace returns one for some rows, none of which has a source, in a cluster of so many partitions.
 func takeWorkspace(rows results, partitions int) *workspace {
-	w, count := workspaces.Get(), rows.count()
-	if w == nil {
-		w = new(workspace)
-	}
+	w, count := workspaces.Get().(*workspace), rows.count()
 	w.partitions = rows.appendPartitions(w.partitions[:0], partitions)
 	if len(w.room) < count {
 		w.sources, w.positions, w.room = make([]*request, count), rows.positions(), make([]int, count)
@@ -51,5 +45,5 @@ func (w *workspace) newList(size int) []int {
 // release ends the lookup's use of it.
 func (w *workspace) release() {
 	clear(w.sources)
-	workspaces.Put(w, workspaceRowBytes*len(w.room))
+	workspaces.Put(w)
 }

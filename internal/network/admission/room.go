@@ -56,8 +56,8 @@ type account struct {
 type Buffer struct {
 	bytes []byte
 	class int
-	// isIdle is for a large buffer; see stock.
-	isIdle atomic.Bool
+	// idleRank is zero while a large buffer is lent, and higher the later it came back; see stock.
+	idleRank atomic.Uint64
 	*debt
 }
 

@@ -29,18 +29,18 @@ type stock struct {
 	// stuckAt is when a collection last failed to make room.
 	stuckAt time.Time
 	// kept is the buffer that came back last. The other idle ones last until the next collection.
-	kept atomic.Pointer[Buffer]
+	kept    atomic.Pointer[Buffer]
+	returns atomic.Uint64
 }
 
 // take returns an idle buffer of a size class or the next, or a new one. It returns nil if more than limit bytes would then exist.
 func (s *stock) take(class, size int, limit int64) *Buffer {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, known := range s.all {
-		if b := known.Value(); b != nil && (b.class == class || b.class == class+1) && b.isIdle.CompareAndSwap(true, false) {
-			s.kept.CompareAndSwap(b, nil) // or it could not be collected if its borrower dropped it
-			return b
-		}
+	if b := s.newestIdle(class); b != nil {
+		b.idleRank.Store(0)
+		s.kept.CompareAndSwap(b, nil) // or it could not be collected if its borrower dropped it
+		return b
 	}
 	if s.existing()+int64(size) > limit {
 		if time.Since(s.stuckAt) < collectEvery {
@@ -55,6 +55,17 @@ func (s *stock) take(class, size int, limit int64) *Buffer {
 	b := newBuffer(class, size)
 	s.all = append(s.all, weak.Make(b))
 	return b
+}
+
+// newestIdle returns the fitting buffer that is likeliest to be in a cache still, or nil.
+func (s *stock) newestIdle(class int) (newest *Buffer) {
+	var highest uint64
+	for _, known := range s.all {
+		if b := known.Value(); b != nil && (b.class == class || b.class == class+1) && b.idleRank.Load() > highest {
+			newest, highest = b, b.idleRank.Load()
+		}
+	}
+	return newest
 }
 
 // existing forgets the buffers that have been collected, and returns the bytes of the rest.
@@ -73,5 +84,5 @@ func (s *stock) put(b *Buffer) {
 	if len(b.bytes) <= mostKept {
 		s.kept.Store(b)
 	}
-	b.isIdle.Store(true)
+	b.idleRank.Store(s.returns.Add(1))
 }
