@@ -1,7 +1,6 @@
 package link
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -63,14 +62,27 @@ func fitWindow(conn *net.TCPConn) {
 //
 // The kernel grows a buffer only after a round trip that brought more than any before it. From a smaller start none ever would.
 // SO_RCVBUF stops at net.core.rmem_max, but for a low-water mark the kernel makes room as far as it would by itself.
+//
+// That mark is a window, and the kernel makes one to four times as much room, depending on its version and on the packets so far.
+// So the mark starts at a quarter, and is corrected by what it brings. One that was too high would enlarge the buffer at every release.
 func releaseBuffer(conn *net.TCPConn, largest int) bool {
-	return control(conn, func(fd int) error {
-		return errors.Join(
-			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0),
-			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, largest),
-			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1),
-		)
-	})
+	const tries = 3
+	set := func(option, value int) bool {
+		return control(conn, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, option, value) })
+	}
+	if !set(unix.SO_BUF_LOCK, 0) {
+		return false
+	}
+	mark := largest / 4
+	for range tries {
+		set(unix.SO_RCVLOWAT, mark)
+		size := bufferSize(conn)
+		if size == 0 || size >= largest {
+			break
+		}
+		mark = mark*largest/size + 1
+	}
+	return set(unix.SO_RCVLOWAT, 1)
 }
 
 // kernelCounters reads TCP_INFO. Some sandboxes answer it without counting anything.

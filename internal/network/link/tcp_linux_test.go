@@ -87,4 +87,11 @@ func TestABufferThatWasSmallForAWhileGetsItsWindowAndItsSizeBack(t *testing.T) {
 	if size := bufferSize(conn); size < grown {
 		t.Errorf("the buffer has %d bytes, and had %d", size, grown)
 	}
+	for range 8 {
+		s.resizeBuffer(batch)
+		s.resizeBuffer(0)
+	}
+	if size := bufferSize(conn); size < grown || size > grown+grown/100 {
+		t.Errorf("after eight more releases the buffer has %d bytes, and had %d", size, grown)
+	}
 }
