@@ -9,7 +9,6 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
-	"github.com/larkfeed/freshet/internal/model/trial"
 )
 
 // One core decodes and applies about a million rows a second. A host of a large model can be sent that many, and
@@ -49,9 +48,7 @@ type worker struct {
 }
 
 // workersForCores returns how many workers a connection may have on this machine.
-func workersForCores() int {
-	return min((runtime.GOMAXPROCS(0)+trial.If("workers", 1, 0))/2, mostWorkers)
-}
+func workersForCores() int { return min(runtime.GOMAXPROCS(0)/2, mostWorkers) }
 
 func newWorkers(count int) *workers {
 	w := &workers{windowBegan: clock.Now()}
