@@ -472,6 +472,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 787: [An export of a moment, and a salvage, left a table's options out](787-export-of-a-moment-drops-options.md)
 - 788: [A rescue served a backup's rows under a lost model's options](788-lost-options-on-a-backups-rows.md)
 - 789: [An import went on over the rows of a mirror with `initial=False`](789-import-goes-on-beside-a-lazy-mirror.md)
+- 830: [A link's receive buffer doubled each time that it was released](830-receive-buffer-doubled.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
