@@ -155,6 +155,17 @@ func (d *Decoder) LocalForm() []byte {
 	return d.local.block
 }
 
+// Receiver is the Bases of a block in the local form. It is asked for each base only as that row is decoded, so it can fetch later ones meanwhile.
+type Receiver interface {
+	Bases
+	// Expect gives the keys of the bases that will be asked for.
+	Expect(keys []row.Key)
+	// Base returns the value of the i'th of those, or nil if there is none. It is called for each in turn.
+	Base(i int) []byte
+	// Ignores reports whether the receiver has no use for a row. If such a row cannot be decoded, it comes out as a tombstone of version zero.
+	Ignores(key row.Key, version row.Version) bool
+}
+
 // localBlock is a block in the local form, cut into its parts.
 type localBlock struct {
 	values []byte
@@ -188,12 +199,13 @@ func (b *localBlock) name(head []byte) (row.Key, row.Version) {
 }
 
 // decodeLocal is Decode for a block in the local form.
-func (d *Decoder) decodeLocal(block []byte, t row.Table, bases Bases) ([]row.Row, error) {
+func (d *Decoder) decodeLocal(block []byte, t row.Table, receiver Receiver) ([]row.Row, error) {
 	b, ok := cutLocal(block, t)
 	if !ok {
 		return nil, ErrMalformed
 	}
-	d.findLocalBases(&b, bases)
+	d.firstKeys = b.appendKeysOfBases(d.firstKeys[:0])
+	receiver.Expect(d.firstKeys)
 	d.rows = slices.Grow(d.rows[:0], b.rows)[:b.rows]
 	d.staged.Reset(t, b.rows)
 	used := 0 // of the bases
@@ -201,9 +213,8 @@ func (d *Decoder) decodeLocal(block []byte, t row.Table, bases Bases) ([]row.Row
 		head := b.head(i)
 		form := planes.Form{Planes: head[headKind], Unit: head[headUnit]}
 		var base []byte
-		if form.Planes <= planes.Most {
-			prefetchAhead(d.others, used)
-			base, used = d.others[used].Value, used+1
+		if form.Planes <= planes.Most && used < len(d.firstKeys) {
+			base, used = receiver.Base(used), used+1
 		}
 		if b.values, ok = d.takeLocalValue(d.staged.Value(i), t, base, form, b.values); !ok {
 			return nil, ErrMalformed
@@ -213,7 +224,7 @@ func (d *Decoder) decodeLocal(block []byte, t row.Table, bases Bases) ([]row.Row
 		if uint64(d.rows[i].Sum(t)) == binary.LittleEndian.Uint64(head[headSum:]) {
 			continue
 		}
-		if d.Ignores == nil || !d.Ignores(b.name(head)) {
+		if !receiver.Ignores(b.name(head)) {
 			return nil, ErrBase
 		}
 		d.rows[i] = d.staged.Seal(i, key, 0, false)
@@ -228,23 +239,13 @@ func (d *Decoder) decodeLocal(block []byte, t row.Table, bases Bases) ([]row.Row
 	return d.rows, nil
 }
 
-// findLocalBases sets d.others to the bases of the rows that need one, in order. One that is missing has no value.
-func (d *Decoder) findLocalBases(b *localBlock, bases Bases) {
-	keys := d.firstKeys[:0]
+func (b *localBlock) appendKeysOfBases(keys []row.Key) []row.Key {
 	for i := range b.rows {
 		if head := b.head(i); head[headKind] <= planes.Most {
 			keys = append(keys, row.Key(binary.LittleEndian.Uint64(head)))
 		}
 	}
-	d.firstKeys, d.others = keys, slices.Grow(d.others[:0], len(keys))[:len(keys)]
-	if bases.Find(d.others, keys, keys) {
-		return
-	}
-	for i := range keys {
-		if !bases.Find(d.others[i:i+1], keys[i:i+1], keys[i:i+1]) {
-			d.others[i].Value = nil
-		}
-	}
+	return keys
 }
 
 // takeLocalValue fills value from the start of coded, and returns the rest. Without the base that it needs, it leaves value as it was.

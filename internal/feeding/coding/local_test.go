@@ -26,6 +26,24 @@ func localForm(t *testing.T, s sample) []byte {
 	return relay.LocalForm()
 }
 
+// receiver is a Receiver that holds a sample's bases.
+type receiver struct {
+	held
+	expected []row.Key
+	ignores  func(row.Key, row.Version) bool
+}
+
+func (r *receiver) Expect(keys []row.Key) { r.expected = keys }
+
+func (r *receiver) Base(i int) []byte {
+	base, _ := r.only(r.expected[i], r.expected[i])
+	return base.Value
+}
+
+func (r *receiver) Ignores(key row.Key, version row.Version) bool {
+	return r.ignores != nil && r.ignores(key, version)
+}
+
 func TestTheLocalFormHasTheSameRowsAtEveryLevel(t *testing.T) {
 	for _, format := range []row.Format{row.FP16, row.BF16, row.FP32} {
 		for _, dimension := range []int{128, 150, 1001} {
@@ -33,7 +51,7 @@ func TestTheLocalFormHasTheSameRowsAtEveryLevel(t *testing.T) {
 			want, host := localForm(t, s), &Decoder{MakeLocal: true}
 			simd.Each(func(level simd.Level) {
 				block := localForm(t, s)
-				if rows, err := host.Decode(block, s.table, s.held); err != nil || !same(rows, s.changes) || !slices.Equal(block, want) {
+				if rows, err := host.Decode(block, s.table, &receiver{held: s.held}); err != nil || !same(rows, s.changes) || !slices.Equal(block, want) {
 					t.Errorf("%v, %v: %d bytes, of which plain Go makes %d, and %v", s.table, level, len(block), len(want), err)
 				}
 				if host.LocalForm() != nil {
@@ -50,7 +68,7 @@ func TestEachOfABlocksTwoFormsDecodesByItself(t *testing.T) {
 	link, local := Forms(both)
 	for name, block := range map[string][]byte{"both": both, "link": link, "local": local} {
 		decoder := new(Decoder)
-		if rows, err := decoder.Decode(block, s.table, s.held); err != nil || !same(rows, s.changes) || decoder.UpperSum() != encoder.UpperSum() {
+		if rows, err := decoder.Decode(block, s.table, &receiver{held: s.held}); err != nil || !same(rows, s.changes) || decoder.UpperSum() != encoder.UpperSum() {
 			t.Errorf("%s: got %d rows, the upper sum %x, and %v", name, len(rows), decoder.UpperSum(), err)
 		}
 	}
@@ -63,7 +81,7 @@ func TestAStoredBlockInTheLocalFormStillDecodes(t *testing.T) {
 		t.Fatal(err)
 	}
 	s := localSample(row.FP16, 128)
-	if rows, err := new(Decoder).Decode(block, s.table, s.held); err != nil || !same(rows, s.changes) {
+	if rows, err := new(Decoder).Decode(block, s.table, &receiver{held: s.held}); err != nil || !same(rows, s.changes) {
 		t.Errorf("got %d rows and %v", len(rows), err)
 	}
 }
@@ -90,18 +108,19 @@ func TestNoFlippedBitOfALocalBlockGivesAWrongRowOrLosesOne(t *testing.T) {
 	s := localSample(row.FP16, 128)
 	block := localForm(t, s)
 	// This receiver ignores every row that the block does not have.
-	host := &Decoder{Ignores: func(key row.Key, version row.Version) bool {
+	host := &receiver{held: s.held, ignores: func(key row.Key, version row.Version) bool {
 		return !slices.ContainsFunc(s.changes, func(c Change) bool { return c.Key == key && c.Version == version })
 	}}
+	decoder := new(Decoder)
 	for bit := range 8 * len(block) {
 		block[bit/8] ^= 1 << (bit % 8)
-		if _, err := host.Decode(block, s.table, s.held); err == nil {
+		if _, err := decoder.Decode(block, s.table, host); err == nil {
 			t.Fatalf("bit %d of %d went unnoticed", bit, 8*len(block))
 		}
 		block[bit/8] ^= 1 << (bit % 8)
 	}
 	for length := range len(block) {
-		if _, err := host.Decode(block[length+1:], s.table, s.held); err == nil {
+		if _, err := decoder.Decode(block[length+1:], s.table, host); err == nil {
 			t.Fatalf("the loss of %d bytes went unnoticed", length+1)
 		}
 	}
@@ -115,12 +134,12 @@ func TestALocalBlocksRowNeedsItsBaseUnlessItIsIgnored(t *testing.T) {
 		s := localSample(row.FP16, 128)
 		block, spoiled := localForm(t, s), &s.changes[7]
 		spoil(&s.held[slices.IndexFunc(s.held, func(r row.Row) bool { return r.Key == spoiled.Key })])
-		host := &Decoder{Ignores: func(row.Key, row.Version) bool { return false }}
-		if _, err := host.Decode(block, s.table, s.held); !errors.Is(err, ErrBase) {
+		host := &receiver{held: s.held}
+		if _, err := new(Decoder).Decode(block, s.table, host); !errors.Is(err, ErrBase) {
 			t.Errorf("%s: got %v", name, err)
 		}
-		host.Ignores = func(key row.Key, version row.Version) bool { return key == spoiled.Key && version == spoiled.Version }
-		rows, err := host.Decode(block, s.table, s.held)
+		host.ignores = func(key row.Key, version row.Version) bool { return key == spoiled.Key && version == spoiled.Version }
+		rows, err := new(Decoder).Decode(block, s.table, host)
 		if spoiled.Row = (row.Row{Key: spoiled.Key}); err != nil || !same(rows, s.changes) {
 			t.Errorf("%s, and ignored: got %d rows and %v", name, len(rows), err)
 		}

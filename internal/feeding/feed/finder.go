@@ -3,6 +3,7 @@ package feed
 import (
 	"slices"
 
+	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 	"github.com/larkfeed/freshet/internal/storage/store"
@@ -18,15 +19,36 @@ type finder struct {
 	// bases holds the slots of the bases that were found, in order. They are good until the table is next written.
 	bases  []store.Slot
 	writes uint64
+	// expected is the keys that Expect was given.
+	expected []row.Key
 	// slots, others and keys are working memory.
 	slots, others []store.Slot
 	keys          []row.Key
 }
 
+var _ coding.Receiver = (*finder)(nil)
+
 // reset begins a block.
 func (f *finder) reset(rows *rowset.Set, table *rowset.Table, frontier row.Version) {
 	f.rows, f.table, f.bases, f.writes = rows, table, f.bases[:0], table.Writes()
 	f.covered = max(frontier, rows.DroppedAt(table))
+}
+
+// Expect is part of coding.Receiver.
+func (f *finder) Expect(keys []row.Key) {
+	f.expected, f.bases = keys, slices.Grow(f.bases[:0], len(keys))[:len(keys)]
+	f.table.LocateInIndex(f.bases, keys)
+}
+
+// Base is part of coding.Receiver.
+func (f *finder) Base(i int) []byte {
+	f.table.PrefetchAhead(f.bases, i)
+	slot, present := findRow(f.table, f.bases[i], f.expected[i])
+	if !present {
+		return nil
+	}
+	f.bases[i] = slot
+	return f.table.Row(slot).Value
 }
 
 // Ignores reports whether merging a row would change nothing.
@@ -53,7 +75,6 @@ func (f *finder) Find(rows []row.Row, firsts, lasts []row.Key) bool {
 		}
 		slots[i] = f.firstLive(firsts[i], lasts[i])
 		if slots[i] == store.NoSlot {
-			f.bases = f.bases[:start]
 			return false
 		}
 		rows[i] = f.table.Row(slots[i])
