@@ -37,7 +37,7 @@ func (f *finder) reset(rows *rowset.Set, table *rowset.Table, frontier row.Versi
 // Expect is part of coding.Receiver.
 func (f *finder) Expect(keys []row.Key) {
 	f.expected, f.bases = keys, slices.Grow(f.bases[:0], len(keys))[:len(keys)]
-	f.table.LocateInIndex(f.bases, keys)
+	f.table.Locate(f.bases, keys)
 }
 
 // Base is part of coding.Receiver.

@@ -48,7 +48,7 @@ func BenchmarkReceive(b *testing.B) {
 				relay.load()
 			}
 			const roundRows = 300_000 // so many that encoding leaves little of the table in the cache
-			bytes := 0
+			bytes, best := 0, time.Hour
 			for b.Loop() {
 				b.StopTimer()
 				var blocks []*wire.Message
@@ -61,8 +61,11 @@ func BenchmarkReceive(b *testing.B) {
 					blocks, bytes = append(blocks, block), bytes+len(block.GetRows().Block)
 				}
 				b.StartTimer()
+				began := time.Now()
 				h.receive(b, blocks...)
+				best = min(best, time.Since(began))
 			}
+			b.ReportMetric(float64(best)/roundRows, "best-ns/row")
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*roundRows), "ns/row")
 			b.ReportMetric(float64(bytes)/float64(b.N*roundRows), "bytes/row")
 		})

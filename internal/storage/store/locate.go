@@ -23,19 +23,14 @@ const probeBytes = 64
 
 // Locate sets each of slots to the likely slot of the same key, or of a row just after it, or to NoSlot.
 // It asks for the key and version of each such row, but waits for none. So the caller must check the key.
-func (t *Table) Locate(slots []Slot, keys []row.Key) { t.locate(slots, keys, true) }
-
-// LocateInIndex is Locate, but asks for no row. It is for work that calls PrefetchAhead.
-func (t *Table) LocateInIndex(slots []Slot, keys []row.Key) { t.locate(slots, keys, false) }
-
-func (t *Table) locate(slots []Slot, keys []row.Key, askForRows bool) {
+func (t *Table) Locate(slots []Slot, keys []row.Key) {
 	var tables [locateBatch]*Table
 	for i := range min(len(keys), locateBatch) {
 		tables[i] = t
 	}
 	for len(keys) > 0 {
 		count := min(len(keys), locateBatch)
-		locate(slots[:count], tables[:count], keys[:count], askForRows)
+		locate(slots[:count], tables[:count], keys[:count])
 		slots, keys = slots[count:], keys[count:]
 	}
 }
@@ -44,7 +39,7 @@ func (t *Table) locate(slots []Slot, keys []row.Key, askForRows bool) {
 func Locate(slots []Slot, tables []*Table, keys []row.Key) {
 	for len(keys) > 0 {
 		count := min(len(keys), locateBatch)
-		locate(slots[:count], tables[:count], keys[:count], true)
+		locate(slots[:count], tables[:count], keys[:count])
 		slots, tables, keys = slots[count:], tables[count:], keys[count:]
 	}
 }
@@ -52,7 +47,7 @@ func Locate(slots []Slot, tables []*Table, keys []row.Key) {
 // noSegment stands for the segment of a table that does not exist.
 var noSegment segment
 
-func locate(slots []Slot, tables []*Table, keys []row.Key, askForRows bool) {
+func locate(slots []Slot, tables []*Table, keys []row.Key) {
 	var segments [locateBatch]*segment
 	for i, t := range tables {
 		segments[i] = &noSegment
@@ -77,7 +72,7 @@ func locate(slots []Slot, tables []*Table, keys []row.Key, askForRows bool) {
 	records := make([]*byte, 0, locateBatch)
 	for i, key := range keys {
 		slots[i] = segments[i].guess(prefixOf(key))
-		if askForRows && slots[i] != NoSlot {
+		if slots[i] != NoSlot {
 			records = append(records, &tables[i].records.record(uint32(slots[i]))[0])
 		}
 	}
