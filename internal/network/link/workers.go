@@ -11,11 +11,12 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
-// One core decodes and applies about a million rows a second. A host of a large model can be sent that many, and
+// One core decodes and applies one or two million rows a second. A host of a large model can be sent a million, and
 // all over one connection while a relay is down. So a connection that keeps its reader busy shares out its messages.
 
 const (
-	// mostWorkers bounds a connection's workers. It also has no more than one for every two cores.
+	// mostWorkers bounds a connection's workers. It also has no more than one for every two cores, rounded up,
+	// so that a host of three cores has two.
 	mostWorkers = 4
 	// workerQueue messages may wait for each worker. After that the reader waits, and so does the sender.
 	workerQueue = 16
@@ -48,7 +49,7 @@ type worker struct {
 }
 
 // workersForCores returns how many workers a connection may have on this machine.
-func workersForCores() int { return min(runtime.GOMAXPROCS(0)/2, mostWorkers) }
+func workersForCores() int { return min((runtime.GOMAXPROCS(0)+1)/2, mostWorkers) }
 
 func newWorkers(count int) *workers {
 	w := &workers{windowBegan: clock.Now()}
