@@ -16,17 +16,18 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/background"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/trial"
 )
 
 // batch is about how many bytes one system call moves.
-const batch = 64 << 10
+var batch = trial.If("writes", 256<<10, 64<<10)
 
 // localTurn is how many bytes a connection inside a site may send each time that it has waited for a core. It waits
 // in line with a connection from each origin node, and must pass on all that those have brought meanwhile.
-const localTurn = 32 * batch
+const localTurn = 2 << 20
 
 // keptFrame is the largest buffer that a connection keeps between frames.
-const keptFrame = 4 * batch
+var keptFrame = 4 * batch
 
 // longFrame is the size from which a frame takes longer than a lookup does.
 const longFrame = 8 << 10
