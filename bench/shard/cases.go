@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/lab/process"
@@ -40,23 +39,7 @@ var cases = map[string]shape{
 func (r *run) playWide(ctx context.Context) error {
 	began, rows, ownCPU := time.Now(), r.ledger.rowsWritten(), process.OwnCPU()
 	hostCPU, relayCPU := meanCPU(r.shard.hosts), meanCPU(r.shard.relays)
-	take := func() (waits, lags []time.Duration) {
-		for _, n := range r.shard.hosts {
-			n.watch.mu.Lock()
-			waits, lags = append(waits, n.watch.waits...), append(lags, n.watch.lags...)
-			n.watch.waits, n.watch.lags = nil, nil
-			n.watch.mu.Unlock()
-		}
-		slices.Sort(waits)
-		slices.Sort(lags)
-		return waits, lags
-	}
-	take()
 	err := sleep(ctx, r.length)
-	if waits, lags := take(); len(waits) > 0 {
-		r.result.set("lookup_p99_ms", 1e3*waits[len(waits)*99/100].Seconds())
-		r.result.set("lag_p50_ms", 1e3*lags[len(lags)/2].Seconds())
-	}
 	written := float64(max(r.ledger.rowsWritten()-rows, 1))
 	r.result.set("rows_per_second", written/time.Since(began).Seconds())
 	r.result.set("host_cpu_us_per_row", 1e6*(meanCPU(r.shard.hosts)-hostCPU).Seconds()/written)

@@ -13,21 +13,18 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
-	"time"
 
 	"github.com/alecthomas/kong"
 )
 
 type command struct {
-	Case                    string  `arg:"" enum:"wide,faults,large" help:"wide, faults or large."`
-	Rate                    float64 `placeholder:"ROWS_A_SECOND" help:"How fast rows are written. By default 960,000, and 100,000 in the case large."`
-	Hosts, Partitions, Rows int
-	Length                  time.Duration
-	Seed                    uint64 `default:"1" help:"Chooses the ids, the values and the rows that are looked up."`
-	JSON                    bool   `name:"json" help:"Print the figures as one JSON object."`
-	Freshet                 string `type:"existingfile" placeholder:"PATH" help:"A freshet program for the relays and hosts, in place of building one."`
-	Folders                 string `type:"existingdir" default:"/dev/shm" placeholder:"DIR" help:"Where the nodes keep their folders. It should be in memory."`
-	Out                     string `type:"path" default:"out/bench/shard" placeholder:"DIR" help:"Where the nodes' logs go."`
+	Case    string  `arg:"" enum:"wide,faults,large" help:"wide, faults or large."`
+	Rate    float64 `placeholder:"ROWS_A_SECOND" help:"How fast rows are written. By default 960,000, and 100,000 in the case large."`
+	Seed    uint64  `default:"1" help:"Chooses the ids, the values and the rows that are looked up."`
+	JSON    bool    `name:"json" help:"Print the figures as one JSON object."`
+	Freshet string  `type:"existingfile" placeholder:"PATH" help:"A freshet program for the relays and hosts, in place of building one."`
+	Folders string  `type:"existingdir" default:"/dev/shm" placeholder:"DIR" help:"Where the nodes keep their folders. It should be in memory."`
+	Out     string  `type:"path" default:"out/bench/shard" placeholder:"DIR" help:"Where the nodes' logs go."`
 }
 
 func main() {
@@ -44,8 +41,6 @@ func (c command) run(ctx context.Context) error {
 	}
 	chosen := cases[c.Case]
 	chosen.rate = cmp.Or(c.Rate, chosen.rate)
-	chosen.hosts, chosen.partitions = cmp.Or(c.Hosts, chosen.hosts), cmp.Or(c.Partitions, chosen.partitions)
-	chosen.rows, chosen.length = cmp.Or(c.Rows, chosen.rows), cmp.Or(c.Length, chosen.length)
 	result, err := measure(ctx, options{
 		shape: chosen, seed: c.Seed, program: c.Freshet, folders: c.Folders, logs: c.Out,
 		progress: func(line string) { fmt.Fprintln(os.Stderr, line) },

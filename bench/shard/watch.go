@@ -58,7 +58,6 @@ type watch struct {
 	// pulsed is when each partition's pulse was last seen to have moved on, or to be the latest.
 	pulsed      []time.Time
 	longestStop time.Duration
-	waits, lags []time.Duration
 }
 
 func newWatch(name string, host looker, ledger *ledger, result *result, seed uint64) *watch {
@@ -94,9 +93,8 @@ func (w *watch) look(ctx context.Context) {
 		w.noteFailure(err)
 		return
 	}
-	w.waits = append(w.waits, time.Since(asked))
 	lag := w.check(ids, rows, asked)
-	w.answered, w.lags = asked, append(w.lags, lag)
+	w.answered = asked
 	if lag > caughtUpLag {
 		w.behind = time.Now()
 	}

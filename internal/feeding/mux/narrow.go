@@ -5,7 +5,6 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
-	"github.com/larkfeed/freshet/internal/model/trial"
 )
 
 // Inside a site, blocks are forwarded in a form that is about twice as long as the link's, and far cheaper to decode.
@@ -19,13 +18,11 @@ const (
 	narrowFor = 20 * time.Second
 )
 
-var smallFrames = trial.On("noframes")
-
 // easedBytes returns how many of a message's bytes do not count towards the size of its frame. That size bounds
 // the receiver's work between two looks at its lookups, and a byte of the longer form is a quarter of the work.
 func easedBytes(message *wire.Message) int {
 	link, local := coding.Forms(message.GetForwarded().GetRows().GetBlock())
-	if len(local) == 0 || smallFrames {
+	if len(local) == 0 {
 		return 0
 	}
 	return len(link) + len(local)*3/4

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/wire"
-	"github.com/larkfeed/freshet/internal/model/trial"
 )
 
 // A write costs both ends a wake-up and cold caches, which is as much as a hundred rows do. So once a connection
@@ -17,22 +16,18 @@ const (
 	beatsPerTarget = 200
 )
 
-var (
-	beat = trial.If("nobeat", 0, trial.If("long", 2*longestBeat, longestBeat))
-	rest = trial.If("norest", 4*time.Millisecond, trial.If("long", 2*longestBeat, longestBeat))
-)
-
 // RestUntil returns the time before which the driver had better not call Next again, once Next has had
 // nothing to send. It is only advice. Call it from the goroutine that calls Next.
 func (c *Conn) RestUntil() time.Duration { return c.restUntil }
 
 // noteForRest is told of each message that is sent in a turn.
 func (c *Conn) noteForRest(now time.Duration, message *wire.Message) {
+	beat := min(longestBeat, c.options.Target/beatsPerTarget)
 	switch message.Body.(type) {
 	case *wire.Message_Forwarded:
-		c.restUntil = now + rest
+		c.restUntil = now + beat
 	case *wire.Message_Rows:
-		if !c.options.Serving && beat > 0 {
+		if !c.options.Serving {
 			c.restUntil = now + beat
 		}
 	case *wire.Message_Digests:

@@ -16,18 +16,17 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/background"
 	"github.com/larkfeed/freshet/internal/machine/clock"
-	"github.com/larkfeed/freshet/internal/model/trial"
 )
 
 // batch is about how many bytes one system call moves.
-var batch = trial.If("writes", 256<<10, 64<<10)
+const batch = 64 << 10
 
 // localTurn is how many bytes a connection inside a site may send each time that it has waited for a core. It waits
 // in line with a connection from each origin node, and must pass on all that those have brought meanwhile.
-const localTurn = 2 << 20
+const localTurn = 32 * batch
 
 // keptFrame is the largest buffer that a connection keeps between frames.
-var keptFrame = 4 * batch
+const keptFrame = 4 * batch
 
 // longFrame is the size from which a frame takes longer than a lookup does.
 const longFrame = 8 << 10

@@ -9,7 +9,6 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
-	"github.com/larkfeed/freshet/internal/model/trial"
 )
 
 // One core decodes and applies one or two million rows a second. A host of a large model can be sent a million, and
@@ -50,9 +49,7 @@ type worker struct {
 }
 
 // workersForCores returns how many workers a connection may have on this machine.
-func workersForCores() int {
-	return min((runtime.GOMAXPROCS(0)+trial.If("noworkers", 0, 1))/2, mostWorkers)
-}
+func workersForCores() int { return min((runtime.GOMAXPROCS(0)+1)/2, mostWorkers) }
 
 func newWorkers(count int) *workers {
 	w := &workers{windowBegan: clock.Now()}
