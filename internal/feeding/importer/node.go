@@ -74,6 +74,7 @@ func New(options Options) *Node {
 		TickEvery:      mux.PingEvery(options.Target) / ticksPerPing,
 		AfterTick:      n.afterTick,
 		CatalogChanged: n.followCatalog,
+		KeepsLog:       true,
 		ClockMissed:    n.Loans.EndLeases,
 	})
 	return n

@@ -61,6 +61,8 @@ type Hooks struct {
 	NoteDeliveries bool
 	// SharesBlocks codes a block once for all regions that keep up; see feed.Options.
 	SharesBlocks bool
+	// KeepsLog keeps the blocks that the node applies, so that others of its site can go on from a position in them; see package fanout.
+	KeepsLog bool
 	// SharesEgress says that the node's links to several regions may draw on one budget.
 	SharesEgress bool
 	// MakesMarks says that proofs of freshness begin at this node, so its clock is the reference; see clocks.go.
