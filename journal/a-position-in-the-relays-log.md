@@ -44,6 +44,11 @@ A receiver that has all that its sender had inherits the positions that the send
 | frontiers | Each entry has the frontier from before it. | It needs no entry of its own. |
 | refills, restamps, repairs, deletes by absence | They leave a gap, across which a host compares. Open sessions go on. | They are rare, and come a row at a time. A gap is found by `Partition.Changed`, so a new way of changing rows is a gap until somebody logs it. |
 
+## An audit's digests are entries
+
+A relay read and hashed every row once for each of its 20 receivers. But at each place in the log, every receiver that lacks only blocks has the same rows. So the relay reads them once, and logs each question between the blocks
+([`joint_audit.go`](../internal/feeding/feed/joint_audit.go)). Narrower questions, repairs and dense layers stay each session's own. A host is asked at the same pace as before.
+
 ## Bounds
 
 A partition's log is at most twice as large as its rows, and a quarter of its part of `feeds.memory`. A block that no session needs goes after a minute, or at once if the bases of other regions are short of room.

@@ -40,7 +40,10 @@ func (r *Receiver) HandleVerified(result *wire.Verified) bool {
 }
 
 // Verify takes a receiver's request for a verification. It follows any audit that is running.
-func (s *Sender) Verify() { s.audit.verifyWanted = true }
+func (s *Sender) Verify() {
+	s.audit.verifyWanted = true
+	s.leaveJointAudit() // which pauses
+}
 
 // rememberedStates is how many states of a layer a feed keeps. A receiver that crashes loses the last that it was sent.
 const rememberedStates = 4

@@ -160,6 +160,9 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *Offer) {
 	c.compact(now)
 	c.settle(now)
 	c.Partition.Step(now)
+	if c.Partition.StepJointAudit(now) {
+		c.notifyPending()
+	}
 }
 
 // lockFor takes the lock for the work of a peer's session, and unlockFor releases it.

@@ -378,6 +378,9 @@ func (out *Outbound) takeBlocks(turn mux.Turn, messages []*wire.Message) []*wire
 	}
 	before := len(messages)
 	messages = out.Sender.AppendBlocks(turn.Pace, messages)
+	if len(messages) == before {
+		return messages // the entry only ended an audit
+	}
 	out.finish(turn, messages[before:])
 	out.announce(turn.Now, messages[before])
 	out.stream.RequestTurns(!out.Sender.Idle(), false)
