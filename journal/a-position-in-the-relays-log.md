@@ -34,6 +34,8 @@ A receiver that has all that its sender had inherits the positions that the send
 - We first sent all of them with every block, which is up to 190 bytes. The simulation's blocks have twenty rows, and a host with a third of its network to spare was left too little for its layers: it refused for 5.5 s of 48.
   With only the block's own name, 26 bytes, it refused for 0.8 s. Now a usual block takes 3 bytes, which say that its names follow the last block's.
 - The model first spared a receiver every block that it had ever sent, and seed 2 found the hole: it may have lost those rows since. Only the same session's blocks may be spared. That is now a planted bug.
+- We thought that a relay's return needed nothing. But it has a new log, and took its job back just as its sibling began to compare with it, so no host had a position there, and all of them compared.
+  The whole cluster's simulation showed that once it was asked to count comparisons. The relay now [waits](../internal/feeding/importer/takeover.go) for that one comparison, and four pings more, while its sibling goes on importing.
 
 ## What is no entry
 
@@ -59,3 +61,4 @@ A receiver that cannot decode a block, or falls off the log, has its tail put in
 - `fanout`'s stories and its simulation run a model of a region: two to four relays of which any may import, restarts from old disks, rolled-back memory, lost rows, gaps, failed blocks and flipped bits.
   After each step, every claimed position is checked against the rows that it was given for. Ten planted bugs are caught, each on 2 to 100 of 100 seeds.
 - `feed/rejoin_test.go` has the same cases with real blocks of exact rows, and the whole cluster's simulation runs the wiring.
+  Its `TestNoHostComparesWhenItPausesOrItsRelaysChange` allows a host no comparison through a cut, deaths, a return and a change of relays, with and without a mesh and a full link.

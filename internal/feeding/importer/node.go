@@ -4,6 +4,7 @@
 //
 //   - source.go decides which of a partition's relays imports it, and from which node of which site;
 //   - membership.go keeps it from importing while it joins or leaves, and handover.go passes the job on without losing the rows in flight;
+//   - takeover.go has it take its job back only once the hosts can rejoin its log;
 //   - diversion.go goes round a slow link;
 //   - load.go measures what it sends on to other regions, so that it and its sibling can divide those links;
 //   - refill.go takes lost rows back from a host, if the sender vouches for them;

@@ -34,6 +34,7 @@ type sources struct {
 	// uncongestedAt is when the partition's path was last seen to carry its budget.
 	uncongestedAt time.Duration
 	handover      handover
+	takeover      takeover
 	idlers        idlers
 	// hears is whether the origin offers this relay the partition.
 	hears bool
@@ -188,6 +189,7 @@ func (c *relayCopy) stepChoice(now time.Duration, peers []*replica.Peer, site st
 		return in.AwaitsVerification() && in.Peer.Offered().Imports(c.ID)
 	})
 	view.Starting = view.Starting || current == nil && c.awaitsPredecessor(now, peers)
+	view.Starting = c.awaitsHostsPositions(now, peers, source) && current == nil || view.Starting
 	for _, name := range c.Holders().Importers {
 		relay := failover.Relay{Name: name, Suspicion: c.Node.Suspicion(name, source)}
 		isIt := func(peer *replica.Peer) bool {

@@ -1,0 +1,48 @@
+package importer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/failover"
+	"github.com/larkfeed/freshet/internal/feeding/feed"
+	"github.com/larkfeed/freshet/internal/feeding/health"
+	"github.com/larkfeed/freshet/internal/feeding/mux"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+)
+
+// A relay that has restarted has a new log. Hosts come to hold a position in it only through the sibling that feeds them,
+// once that has been compared with this relay. If it took its job back sooner, every host would be compared instead.
+// So it leaves the job with a sibling that is doing it well until then. Nothing waits for that but the job.
+
+const (
+	// pingsToHosts is how long a position takes from a relay to its sibling, and on to the hosts.
+	pingsToHosts = 4
+	// The wait for the sibling's comparison ends after so many symptom timeouts, in case it never asks for one.
+	mostTakeoverTimeouts = 3
+)
+
+// takeover is the state of that wait.
+type takeover struct {
+	// uncomparedSince is when a sibling began to be the only thing in the way, and notBefore when its hosts will have heard.
+	uncomparedSince, notBefore time.Duration
+}
+
+// awaitsHostsPositions reports whether the relay should not take the job from a sibling yet. Call it at every tick.
+func (c *relayCopy) awaitsHostsPositions(now time.Duration, peers []*replica.Peer, source *replica.Peer) bool {
+	t, target := &c.takeover, c.Options.Target
+	atWork := slices.IndexFunc(peers, func(peer *replica.Peer) bool {
+		return c.IsHolder(peer) && peer.Offered().Imports(c.ID) && c.SessionFrom(peer) == failover.CaughtUp &&
+			!peer.Stuck() && c.Node.Suspicion(peer.Remote.Name, source) == 0
+	})
+	if atWork < 0 || c.Unverified() { // an unverified relay feeds no sibling, and takes no job
+		t.uncomparedSince = now
+		return false
+	}
+	if out := c.OutboundTo(peers[atWork]); out != nil && out.Sender.State() == feed.CaughtUp {
+		t.uncomparedSince = now
+	} else if now-t.uncomparedSince < mostTakeoverTimeouts*health.SymptomTimeout(target) {
+		t.notBefore = now + pingsToHosts*mux.PingEvery(target)
+	}
+	return now < t.notBefore
+}
