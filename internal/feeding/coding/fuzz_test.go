@@ -34,6 +34,9 @@ func FuzzDecode(f *testing.F) {
 	for i, s := range samples {
 		f.Add(uint8(i), (&Encoder{Compress: true}).Append(nil, s.table, s.changes))
 	}
+	local := localSample(row.FP16, 128)
+	f.Add(uint8(len(samples)), localForm(f, local))
+	samples = append(samples, local)
 	decoder := new(Decoder)
 	f.Fuzz(func(t *testing.T, which uint8, block []byte) {
 		s := samples[int(which)%len(samples)]
@@ -69,6 +72,10 @@ func decodeAnything(t *testing.T, decoder *Decoder, block []byte, table row.Tabl
 
 // anyKey has a base for every key, which lets a fuzzer reach the values.
 type anyKey []byte
+
+func (anyKey) Expect([]row.Key)                  {}
+func (value anyKey) Base(int) []byte             { return value }
+func (anyKey) Ignores(row.Key, row.Version) bool { return true }
 
 func (value anyKey) Find(rows []row.Row, firsts, _ []row.Key) bool {
 	for i := range rows {

@@ -18,7 +18,7 @@ func localSample(format row.Format, dimension int) sample {
 }
 
 // localForm returns what a relay makes of a sample's block.
-func localForm(t *testing.T, s sample) []byte {
+func localForm(t testing.TB, s sample) []byte {
 	relay := &Decoder{MakeLocal: true}
 	if _, err := relay.Decode((&Encoder{Compress: true}).Append(nil, s.table, s.changes), s.table, s.held); err != nil {
 		t.Fatal(err)
