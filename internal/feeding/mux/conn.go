@@ -84,8 +84,8 @@ type Conn struct {
 	frameEnded bool
 	// restUntil is for RestUntil.
 	restUntil time.Duration
-	// narrowUntil is for isNarrow.
-	narrowUntil time.Duration
+	// width is for isNarrow.
+	width width
 
 	mu sync.Mutex
 	// outbox is the small messages that go ahead of rows, and optional those of them that may be lost, which go second.

@@ -14,8 +14,8 @@ const (
 	// narrowRate is in bytes a second, and is a little over 100 Mbit/s. In the link's code, so many take a quarter of a core to apply.
 	// So a receiver that falls behind at a lower rate hardly does so for want of processor time, and one that does at a higher rate may.
 	narrowRate = 14e6
-	// narrowFor is how long after its last backlog a connection tries the longer form again.
-	narrowFor = 20 * time.Second
+	// remembered is for how long a backlog, or a second at narrowRate, counts.
+	remembered = 20 * time.Second
 )
 
 // easedBytes returns how many of a message's bytes do not count towards the size of its frame. That size bounds
@@ -28,12 +28,30 @@ func easedBytes(message *wire.Message) int {
 	return len(link) + len(local)*3/4
 }
 
-// isNarrow reports whether the connection has lately had a backlog, and carried little. It needs the connection's lock.
-func (c *Conn) isNarrow(now time.Duration) bool {
-	if sent := c.meter.Read(now).Sent; sent >= narrowRate {
-		c.narrowUntil = 0
-	} else if sent > 0 {
-		c.narrowUntil = now + narrowFor
+// width is what a connection has lately shown that it can carry.
+type width struct {
+	// bytes have been sent since the second began.
+	began time.Duration
+	bytes int
+	// backlogUntil and fastUntil are when the last backlog, and the last second at narrowRate, will be forgotten.
+	backlogUntil, fastUntil time.Duration
+}
+
+// count takes in a frame.
+func (w *width) count(now time.Duration, bytes int) {
+	if now-w.began >= time.Second {
+		w.began, w.bytes = now, 0
 	}
-	return now < c.narrowUntil
+	if w.bytes += bytes; w.bytes >= narrowRate {
+		w.fastUntil = now + remembered
+	}
+}
+
+// isNarrow reports whether the connection has lately had a backlog, and has not lately been fast. It needs the connection's lock.
+// A receiver that has only paused leaves a backlog too, and must catch up from the form that is cheap to decode.
+func (c *Conn) isNarrow(now time.Duration) bool {
+	if c.meter.Read(now).Backlogged {
+		c.width.backlogUntil = now + remembered
+	}
+	return c.width.fastUntil <= now && now < c.width.backlogUntil
 }

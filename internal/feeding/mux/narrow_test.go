@@ -29,4 +29,8 @@ func TestAConnectionIsNarrowOnlyWhileItsBacklogMovesSlowly(t *testing.T) {
 	if now = carry(c, now, 2*narrowRate); c.isNarrow(now) {
 		t.Error("a fast connection with a backlog is narrow")
 	}
+	now += 10 * time.Second
+	if c.Tick(now); c.isNarrow(now) {
+		t.Error("a fast connection is narrow after its receiver has paused")
+	}
 }
