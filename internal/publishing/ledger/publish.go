@@ -96,7 +96,7 @@ func (l *Ledger) commit(now time.Duration, data []byte, by author) (version row.
 	if p.by == byExpiry {
 		l.removeUnexpired(p.Table)
 	}
-	if !l.issue(next) {
+	if !l.issueForRows(next) {
 		return 0, group.ErrNotLeader
 	}
 	l.setChanges(l.changes.afterPublish(next, p))

@@ -81,7 +81,10 @@ func (l *Ledger) nameTerm(body []byte) error {
 // issue must come before any copy takes a version. A term enters the history only with
 // its first version, so a backup that lacks nothing but elections has lost nothing.
 // If it reports false, no copy may take the version: the ledger is damaged, and will apply the entry after a reload.
-func (l *Ledger) issue(version row.Version) bool {
+func (l *Ledger) issue(version row.Version) bool { return l.issueForRows(version) && !l.versionDamaged() }
+
+// issueForRows is issue for a publish, which has read no older term.
+func (l *Ledger) issueForRows(version row.Version) bool {
 	if l.nextTerm != 0 {
 		term := history.Term{ID: l.nextTerm, After: l.version}
 		l.setHistory(l.history.Begin(term), 0)
@@ -89,19 +92,19 @@ func (l *Ledger) issue(version row.Version) bool {
 	l.beginRecording(version)
 	l.setVersion(version)
 	l.refusals.Issue(l.history, version, l.entryHash)
-	return !l.versionDamaged()
+	return !l.newestDamaged()
 }
 
 func (l *Ledger) historyDamaged() bool { return l.history.Sum(l.nextTerm) != l.historySum }
 
 // keepHistory makes the new checksum before it lets go of the old, since the new history was made from the old.
 func (l *Ledger) keepHistory(h history.History, nextTerm uint64) (sound bool) {
-	sum := h.Sum(nextTerm)
+	sum, newestSum := h.Sum(nextTerm), h.NewestSum(nextTerm)
 	if l.historyDamaged() {
 		l.MarkDamaged()
 		return false
 	}
-	l.history, l.nextTerm, l.historySum = h, nextTerm, sum
+	l.history, l.nextTerm, l.historySum, l.newestSum = h, nextTerm, sum, newestSum
 	return true
 }
 

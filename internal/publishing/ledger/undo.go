@@ -28,7 +28,7 @@ func (l *Ledger) endRecording() {
 	if !l.recording {
 		return
 	}
-	if l.versionDamaged() {
+	if l.newestDamaged() {
 		l.undo.Discard() // the version's rows may not have been committed
 	}
 	l.undo.End()

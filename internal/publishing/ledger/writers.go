@@ -195,8 +195,20 @@ func (ws *writers) admit(p publish, version row.Version) (row.Version, error) {
 		return 0, err
 	}
 	recent := append(w.Recent[max(0, len(w.Recent)+1-remembered):], receipt{p.Sequence, p.Fingerprint, version})
-	ws.remember(&writer{Name: w.Name, Epoch: w.Epoch, Active: version, Recent: recent, Yields: w.yieldsAfter(p, recent)})
+	ws.replace(w, writer{Name: w.Name, Epoch: w.Epoch, Active: version, Recent: recent, Yields: w.yieldsAfter(p, recent)})
 	return version, nil
+}
+
+// replace is remember for the next record of a known writer. One that has published before keeps its memory.
+func (ws *writers) replace(w *writer, next writer) {
+	if len(w.Recent) == 0 {
+		ws.remember(new(next))
+		return
+	}
+	next.place, next.sum = w.place, next.checksum()
+	ws.flipped = ws.flipped || w.damaged() // after the new checksum, which was made from the old receipts
+	*w = next
+	ws.publishers.MoveToBack(w.place)
 }
 
 // hasSkipped reports whether a sequence is known not to have been published.

@@ -6,10 +6,12 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 // A bit that flips in the record of what the log has issued would show a loss that never was, and only an override ends that.
-// So the position and the keys are under one checksum, and each run under its own.
+// So the history and the keys are under one checksum, and each run under its own. Issuing a version reads only
+// the newest term and the highest version, which have a checksum of their own too.
 //
 // Invariant: whatever outlasts a call is checked after the record was read for it, and dropped if the check fails.
 // From then on the record admits, judges and seals nothing, until it is loaded again.
@@ -26,15 +28,30 @@ func sumOf(position history.Position, keys []Key) history.Sum {
 
 // sound checks the position and the keys, and reports whether they, and every run that has been read, are undamaged.
 func (l *Refusals) sound() bool {
-	l.past.damaged = l.past.damaged || sumOf(l.past.position, l.keys) != l.sum
+	l.past.damaged = l.past.damaged || sumOf(history.Position{History: l.past.position.History}, l.keys) != l.sum
+	return l.newestIsSound()
+}
+
+// newestIsSound is sound, but leaves out the keys and all terms but the newest.
+func (l *Refusals) newestIsSound() bool {
+	l.past.damaged = l.past.damaged || l.past.position.NewestSum(uint64(l.past.position.Highest)) != l.newestSum
 	return !l.past.damaged
 }
 
 // replace makes the new checksum before it lets go of the old.
 func (l *Refusals) replace(position history.Position, keys []Key) {
-	if sum := sumOf(position, keys); l.sound() {
-		l.past.position, l.keys, l.sum = position, keys, sum
-		l.sealNewest()
+	sum, newestSum := sumOf(history.Position{History: position.History}, keys), position.NewestSum(uint64(position.Highest))
+	if l.sound() {
+		l.past.position, l.keys, l.sum, l.newestSum = position, keys, sum, newestSum
+		l.claimNewest()
+	}
+}
+
+// advance is replace for a new version of the newest term.
+func (l *Refusals) advance(version row.Version) {
+	if sum := l.past.position.NewestSum(uint64(version)); l.newestIsSound() {
+		l.past.position.Highest, l.newestSum = version, sum
+		l.claimNewest()
 	}
 }
 
@@ -43,6 +60,13 @@ func (l *Refusals) Damaged() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return !l.sound()
+}
+
+// NewestDamaged is Damaged for what Issue reads. Its cost does not grow with the number of terms.
+func (l *Refusals) NewestDamaged() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !l.newestIsSound()
 }
 
 // Sum is for an image that waits in memory to be written.

@@ -44,8 +44,8 @@ type Refusals struct {
 	// register is nil until the log has had an entry for it, even an empty one.
 	register  register
 	registrar registrar
-	// sum covers the past's position, and the keys.
-	sum history.Sum
+	// sum covers the past's history, and the keys. newestSum covers the newest term and the highest version.
+	sum, newestSum history.Sum
 }
 
 // subscriber is one relay's copy of a partition.

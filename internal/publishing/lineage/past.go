@@ -131,7 +131,11 @@ func (l *Refusals) Issue(terms history.History, version row.Version, entryHash u
 	beginsTerm := term.ID != 0 && term.After == l.past.position.Highest
 	l.past.add(term, beginsTerm, version, entryHash)
 	l.past.tags.trimIfDue(l.register)
-	l.replace(history.Position{History: terms, Highest: version}, l.keys)
+	if terms.SharesMemory(l.past.position.History) {
+		l.advance(version)
+	} else {
+		l.replace(history.Position{History: terms, Highest: version}, l.keys)
+	}
 	l.past.termEnded = false
 	if l.start.endingTerm != 0 && l.past.position.Term().ID == l.start.endingTerm {
 		l.start.state, l.start.endingTerm = Witnessed, 0
@@ -176,7 +180,7 @@ func (l *Refusals) Load(position history.Position, saved Saved) {
 	l.SetLeading(false)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.past, l.sealing, l.sum, l.recorded = past{}, sealing{}, 0, saved.Witnesses
+	l.past, l.sealing, l.sum, l.newestSum, l.recorded = past{}, sealing{}, 0, 0, saved.Witnesses
 	l.register, l.registrar = maps.Clone(saved.Register), registrar{}
 	l.past.hash, l.takesShortSeals = history.Keep(saved.Hash), len(saved.Keys) > 0 && !saved.NoShortSeals
 	l.past.tags = versionTags{list: decodeTags(saved.VersionTags), recentFrom: saved.RecentFrom}

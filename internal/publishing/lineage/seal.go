@@ -45,20 +45,35 @@ func (k *Key) seal(claim history.Claim, tag Tag) history.Seal {
 type sealing struct {
 	keys []Key
 	shortSeals
-	// newest is made as its version is issued, so that no bit that flips later is sealed.
+	// newest gets its claim and tag as the version is issued, so that no bit that flips later is sealed.
+	// Few versions are ever shown to a relay, so the MAC is zero until sealNewest has made it.
 	newest  history.Thrice[history.Seal]
 	feeding bool
 }
 
-func (l *Refusals) sealNewest() {
+func (l *Refusals) claimNewest() {
 	newest := history.Seal{Claim: l.past.position.ClaimOf(l.past.position.Highest)}
 	if len(l.keys) > 0 {
 		tag, _ := l.past.find(newest.Version)
-		newest = l.keys[len(l.keys)-1].seal(newest.Claim, tag)
+		newest.Tag = uint64(tag)
 	}
-	if l.sound() {
+	if l.newestIsSound() {
 		l.newest = history.Keep(newest)
 	}
+}
+
+// sealNewest returns the seal of the newest version, or none if the record is damaged.
+func (l *Refusals) sealNewest() history.Seal {
+	newest := l.newest.Get()
+	if newest.MAC != 0 || len(l.keys) == 0 {
+		return newest
+	}
+	newest = l.keys[len(l.keys)-1].seal(newest.Claim, Tag(newest.Tag))
+	if !l.sound() {
+		return history.Seal{}
+	}
+	l.newest = history.Keep(newest)
+	return newest
 }
 
 // isSealed reports whether a claim is in this group's own words.
@@ -130,5 +145,5 @@ func (l *Refusals) SealFor(relay replica.Identity, heard time.Duration) history.
 	if witnesses := l.witnesses(); halting(witnesses) != nil || slices.ContainsFunc(witnesses, inRegion) {
 		return history.Seal{}
 	}
-	return l.newest.Get()
+	return l.sealNewest()
 }

@@ -74,7 +74,7 @@ func TestAForgerMustHitAllOfAMAC(t *testing.T) {
 	if l.isSealed(storedSeal(7, 3)) || l.isSealed(storedSeal(7, 2)) {
 		t.Error("a group that never made a short seal takes one")
 	}
-	good := l.newest.Get()
+	good := l.sealNewest()
 	for bit := range 128 {
 		forged := exporter.Testimony{Claim: good.Claim, MAC: good.MAC ^ 1<<bit, Tag: good.Tag}
 		if bit >= 64 {
