@@ -131,9 +131,12 @@ func (l *Log) check(at Cursor) bool {
 
 // Add appends a change, and copies the value that it replaces, which may be nil.
 func (l *Log) Add(change Change, base []byte) {
-	added := entry{Change: change, baseAt: l.bases.add(base), baseBytes: uint32(len(base)), block: uncoded}
-	added.parity = added.currentParity()
-	l.entries.push(added)
+	// Field by field, since a copy of the whole would wait until all earlier writes had reached the cache.
+	e := l.entries.extend()
+	e.Table, e.Slot, e.Key, e.Replaced, e.Floor = change.Table, change.Slot, change.Key, change.Replaced, change.Floor
+	e.Born, e.Logged, e.Importance = change.Born, change.Logged, change.Importance
+	e.baseAt, e.baseBytes, e.block = l.bases.add(base), uint32(len(base)), uncoded
+	e.parity = e.currentParity()
 }
 
 func (l *Log) baseOf(e *entry) []byte {

@@ -20,13 +20,17 @@ func (w *window[T]) end() uint64 { return w.first + uint64(w.len()) }
 // from returns the items from a number on. They are good until the window is next changed.
 func (w *window[T]) from(number uint64) []T { return w.items[w.dropped:][number-w.first:] }
 
-// push doubles the room when that runs out. Growing by a quarter, as append does, would copy each item four times.
-func (w *window[T]) push(item T) {
+func (w *window[T]) push(item T) { *w.extend() = item }
+
+// extend adds an item, all of whose fields the caller must set. It doubles the room
+// when that runs out. Growing by a quarter, as append does, would copy each item four times.
+func (w *window[T]) extend() *T {
 	if len(w.items) == cap(w.items) {
 		w.items = slices.Grow(w.items, len(w.items)+1)
 	}
-	w.items = append(w.items, item)
+	w.items = w.items[:len(w.items)+1]
 	w.peak = max(w.peak, len(w.items))
+	return &w.items[len(w.items)-1]
 }
 
 // dropBefore moves the remaining items to the front once they are the fewer, so on average an item moves at most once.

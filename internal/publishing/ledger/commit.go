@@ -7,6 +7,7 @@ package ledger
 import (
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
@@ -18,19 +19,20 @@ var errAnswerInDoubt = group.ErrNotLeader
 
 // writeRows gives each copy its part of writes, under a version that has just been issued.
 func (l *Ledger) writeRows(now time.Duration, p publish, version row.Version) (err error) {
-	picked, renewUpTo := l.pickSamples(p), l.renewUpTo(p)
+	picked := l.pickSamples(p)
+	var sparing exporter.Sparing
+	if p.Has(entry.SkipUnchanged) {
+		sparing = exporter.Sparing{Spared: l.noteUnchanged, RenewUpTo: l.renewUpTo(p)}
+	}
 	for at, held := range l.copies {
 		l.keepingDigest(at, func() {
 			damaged := l.withCopy(at, func() {
 				if p.YieldsAbove != 0 {
 					l.removeYielded(at, l.writers.byName[string(p.Writer)], p.YieldsAbove, version)
 				}
-				if p.Has(entry.SkipUnchanged) {
-					l.removeUnchanged(at, version, renewUpTo)
-				}
 				l.sample(now, at, p, picked)
 				held.SetUndoLog(l.undo)
-				held.CommitLocked(now, version, l.writes[at])
+				held.CommitLocked(now, version, l.writes[at], sparing)
 			})
 			if damaged && (p.Has(entry.SkipUnchanged) || p.YieldsAbove != 0) {
 				err = errAnswerInDoubt

@@ -109,7 +109,14 @@ func (l *Ledger) sortWrites(p publish) error {
 	width := len(p.Values) / max(int(p.Writes), 1)
 	first := l.firstCopyOf(p.Table)
 	for n := range p.Len() {
-		write := exporter.Write{Table: p.Table, Key: p.Key(n), Position: uint32(n)}
+		key := p.Key(n)
+		i, ok := l.copyFrom(first, partition.Of(key, l.shape.Partitions))
+		if !ok {
+			return entry.ErrMalformed
+		}
+		l.writes[i] = append(l.writes[i], exporter.Write{})
+		write := &l.writes[i][len(l.writes[i])-1]
+		write.Table, write.Key, write.Position = p.Table, key, uint32(n)
 		if n < int(p.Writes) {
 			write.Value = p.Values[n*width : (n+1)*width]
 		}
@@ -119,12 +126,7 @@ func (l *Ledger) sortWrites(p publish) error {
 		if p.by == byRollback {
 			write.Importance = priority.Undoing
 		}
-		write.Sum = row.SumOf(write.Table, write.Key, xxh3.Hash(write.Value))
-		i, ok := l.copyFrom(first, partition.Of(write.Key, l.shape.Partitions))
-		if !ok {
-			return entry.ErrMalformed
-		}
-		l.writes[i] = append(l.writes[i], write)
+		write.Protect()
 	}
 	return nil
 }

@@ -30,12 +30,9 @@ type Unchanged struct {
 // the function given to group.Node.Propose, which runs before the next entry is applied.
 func (l *Ledger) Unchanged() Unchanged { return l.unchanged }
 
-// removeUnchanged takes out of a locked copy's writes the rows that the publish of that version leaves alone.
-func (l *Ledger) removeUnchanged(at int, version, renewUpTo row.Version) {
-	l.writes[at] = l.copies[at].RemoveUnchangedLocked(version, renewUpTo, l.writes[at], func(write exporter.Write, kept row.Version) {
-		l.unchanged.Positions = append(l.unchanged.Positions, write.Position)
-		l.unchanged.Versions = append(l.unchanged.Versions, uint64(kept))
-	})
+func (l *Ledger) noteUnchanged(position uint32, kept row.Version) {
+	l.unchanged.Positions = append(l.unchanged.Positions, position)
+	l.unchanged.Versions = append(l.unchanged.Versions, uint64(kept))
 }
 
 // renewUpTo returns the version up to which a publish writes rows even if they have its bytes.
@@ -51,12 +48,12 @@ func (l *Ledger) renewUpTo(p publish) row.Version {
 func (l *Ledger) answerRetry(p publish, version row.Version) (err error) {
 	by := l.writers.byName[string(p.Writer)]
 	yieldedAbove := by.yieldOf(p.Sequence)
-	for at := range l.copies {
+	for at, held := range l.copies {
 		damaged := l.withCopy(at, func() {
 			if yieldedAbove != 0 {
 				l.removeYielded(at, by, yieldedAbove, version)
 			}
-			l.removeUnchanged(at, version, l.changes.Rewritten)
+			held.ReportSparedLocked(version, l.writes[at], exporter.Sparing{Spared: l.noteUnchanged, RenewUpTo: l.changes.Rewritten})
 		})
 		if damaged {
 			err = errAnswerInDoubt

@@ -61,8 +61,7 @@ func (l *Ledger) removeYielded(at int, by *writer, above, version row.Version) {
 		if present.Deleted() || present.Version <= above || present.Version >= version || slices.ContainsFunc(by.Recent, isOwn) || rows.Damaged() {
 			return false
 		}
-		l.unchanged.Positions = append(l.unchanged.Positions, write.Position)
-		l.unchanged.Versions = append(l.unchanged.Versions, uint64(above))
+		l.noteUnchanged(write.Position, above)
 		return true
 	})
 }

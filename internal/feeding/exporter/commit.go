@@ -1,0 +1,149 @@
+package exporter
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/feed"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/prefetch"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
+	"github.com/larkfeed/freshet/internal/storage/store"
+)
+
+// Write is one row of a publish.
+type Write struct {
+	Table row.Table
+	Key   row.Key
+	// Value is nil for a delete. It is copied.
+	Value      []byte
+	Importance float32
+	// Position is where the row stands in its publish.
+	Position uint32
+	// sum is from Protect, or zero.
+	sum uint64
+}
+
+// Protect puts the write under a checksum, to which a commit holds it once the store has made its own.
+// Call it before the last check of whatever the write was read from.
+func (w *Write) Protect() { w.sum = w.checksum() }
+
+// checksum changes with any single flipped bit, since it only adds, and multiplies by an odd number.
+func (w *Write) checksum() uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	return (uint64(w.Table)*odd+uint64(w.Key))*odd + uint64(store.RecordSum(w.Value))
+}
+
+func (w *Write) damaged() bool { return w.sum != 0 && w.sum != w.checksum() }
+
+// Sparing is the rule by which a publish leaves alone the rows that have its bytes already. The zero value spares none.
+type Sparing struct {
+	// Spared is told of each such write, and of the version that its row keeps.
+	// Ask whether the rows are Damaged before passing that on, since a row whose bit has flipped may pass for changed.
+	Spared func(position uint32, kept row.Version)
+	// RenewUpTo is the version up to which a row is written whatever its bytes.
+	RenewUpTo row.Version
+}
+
+// spares reports whether a write of some version leaves a row alone, and if so calls Spared. It never spares a delete.
+func (s Sparing) spares(rows *rowset.Set, old *row.Row, write *Write, version row.Version) bool {
+	same := s.Spared != nil && !old.Deleted() && bytes.Equal(old.Value, write.Value)
+	if !same || old.Version >= version || old.Version <= s.RenewUpTo || rows.Damaged() {
+		return false
+	}
+	s.Spared(write.Position, old.Version)
+	return true
+}
+
+// lagging is how long after its last confirmation a member takes itself to be behind.
+const lagging = 2 * time.Second
+
+// Commit applies the partition's part of a published version, which may be
+// no writes at all. Versions come in order. Applying one again does nothing.
+func (c *Copy) Commit(now time.Duration, version row.Version, writes []Write) {
+	c.Lock()
+	defer c.Unlock()
+	c.CommitLocked(now, version, writes, Sparing{})
+}
+
+// CommitLocked is Commit for a caller that holds the lock. For a version that the copy has already,
+// it still reports the rows that were spared and have not been written since.
+func (c *Copy) CommitLocked(now time.Duration, version row.Version, writes []Write, sparing Sparing) {
+	rows := c.Partition.Rows
+	if c.Closed() || version <= rows.Frontier {
+		c.ReportSparedLocked(version, writes, sparing)
+		return
+	}
+	changed := c.Partition.Changed
+	for rest := writes; len(rest) > 0; {
+		rest = c.commitSome(now, version, rest, sparing)
+	}
+	c.checkReplaced()
+	rows.Advance(version)
+	if c.Partition.Changed != changed {
+		c.Partition.LimitSharing(now)
+		c.NotifyAll()
+	}
+}
+
+// locatedTogether is more than prefetch.Batch, since the first steps of a search touch little memory.
+const locatedTogether = 4 * prefetch.Batch
+
+// commitSome writes the first few rows, which are of one table, and returns the rest. It visits each row once.
+func (c *Copy) commitSome(now time.Duration, version row.Version, writes []Write, sparing Sparing) (rest []Write) {
+	p := c.Partition
+	table, keys := p.Rows.Table(writes[0].Table), make([]row.Key, 0, locatedTogether)
+	for len(keys) < min(len(writes), locatedTogether) && writes[len(keys)].Table == table.ID() {
+		keys = append(keys, writes[len(keys)].Key)
+	}
+	slots := make([]store.Slot, len(keys), locatedTogether)
+	table.Locate(slots, keys)
+
+	born := now
+	if asOf := c.AsOf(); now-asOf > lagging {
+		born = asOf // the entry is being applied late, and its deadline began when it was published
+	}
+	var commit feed.Commit
+	commit.Begin(p, table, version, now, born)
+	recording := c.undo != nil && c.undo.Wants(0)
+	for i := range slots {
+		if i%prefetch.Batch == 0 {
+			p.PrefetchFeeds(table, slots[i:min(i+prefetch.Batch, len(slots))])
+		}
+		prefetchAhead(table, slots, i)
+		write := &writes[i]
+		slot, old := commit.Find(slots[i], write.Key)
+		if !sparing.spares(p.Rows, old, write, version) {
+			if recording && c.undo.Wants(old.Version) {
+				c.undo.Record(write.Table, *old)
+			}
+			commit.Write(slot, write.Value, write.Importance)
+		}
+		if write.damaged() {
+			p.Rows.MarkDamaged()
+		}
+	}
+	return writes[len(slots):]
+}
+
+func prefetchAhead(table *rowset.Table, slots []store.Slot, i int) {
+	const ahead = 6
+	first := i + ahead
+	if i == 0 {
+		first = 0
+	}
+	for j := first; j <= i+ahead && j < len(slots); j++ {
+		if slots[j] != store.NoSlot {
+			table.PrefetchRow(slots[j], true)
+		}
+	}
+}
+
+// ReportSparedLocked tells sparing of the writes whose rows have had the same bytes since before a version. It changes nothing.
+func (c *Copy) ReportSparedLocked(version row.Version, writes []Write, sparing Sparing) {
+	rows := c.Partition.Rows
+	for i := 0; i < len(writes) && sparing.Spared != nil; i++ {
+		present := rows.Get(rows.Existing(writes[i].Table), writes[i].Key)
+		sparing.spares(rows, &present, &writes[i], version)
+	}
+}
