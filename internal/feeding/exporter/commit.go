@@ -2,6 +2,7 @@ package exporter
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/feed"
@@ -139,11 +140,17 @@ func prefetchAhead(table *rowset.Table, slots []store.Slot, i int) {
 	}
 }
 
-// ReportSparedLocked tells sparing of the writes whose rows have had the same bytes since before a version. It changes nothing.
+// ReportSparedLocked tells sparing of the writes whose rows have had the same bytes since before a version.
+// They must all be to one table. It changes nothing.
 func (c *Copy) ReportSparedLocked(version row.Version, writes []Write, sparing Sparing) {
-	rows := c.Partition.Rows
-	for i := 0; i < len(writes) && sparing.Spared != nil; i++ {
-		present := rows.Get(rows.Existing(writes[i].Table), writes[i].Key)
-		sparing.spares(rows, &present, &writes[i], version)
+	if sparing.Spared == nil {
+		return
+	}
+	for some := range slices.Chunk(writes, prefetch.Batch) {
+		keys := make([]row.Key, len(some), prefetch.Batch)
+		for i := range some {
+			keys[i] = some[i].Key
+		}
+		c.readLocked(some[0].Table, keys, func(i int, present row.Row) { sparing.spares(c.Partition.Rows, &present, &some[i], version) })
 	}
 }

@@ -20,6 +20,10 @@ const (
 	restFactor = 100
 	// overdueFactor times the usual growth, and the node takes no more proposals.
 	overdueFactor = 8
+	// mostSkippedRounds in a row may save nothing. That takes at most fewTombstones, and one more for every rowsPerTombstone.
+	mostSkippedRounds = 3
+	fewTombstones     = 1024
+	rowsPerTombstone  = 32
 	// maxHeaderBytes has room for the outline of a million terms.
 	maxHeaderBytes = 128 << 20
 
@@ -32,13 +36,20 @@ const (
 //
 // On a large node every other round saves nothing. It only deletes the log that the round before has covered.
 // That halves the cost of checkpoints, and the log takes no more room. A start has twice as much to replay.
+//
+// A node that can afford it saves in only every fourth round, and its log is then up to four rounds long.
+// journal/one-pass-at-the-origin.md has what that gains and costs.
 type rounds struct {
 	running bool
 	// urgent says that the node started on a nearly full disk, and has not finished a round since.
 	// Its members take no Raft message meanwhile, or new entries would use up the room that the round needs.
 	urgent bool
-	// saved says that the latest round of this run saved the groups.
-	saved bool
+	// saved says that the latest round of this run saved the groups, and maySkip how many more may save nothing.
+	saved   bool
+	maySkip int
+	// long says that the log could afford to be long when the latest round began, as it last could at longAt.
+	long   bool
+	longAt time.Duration
 	// copyDue says that the next frame of the log must begin with copyUnapplied's writes.
 	copyDue bool
 	// segment is the one that the latest round started, and grown what was logged since.
@@ -61,7 +72,7 @@ func (r *rounds) grow(entries []wal.Entry) {
 }
 
 func (r *rounds) rested(now, longest time.Duration) bool {
-	return now-r.ended > max(idleRest, min(restFactor*(r.ended-r.began), longest))
+	return now-max(r.ended, r.longAt) > max(idleRest, min(restFactor*(r.ended-r.began), longest))
 }
 
 // roundBytes is the growth at which a round is due. It follows the size of the
@@ -96,10 +107,7 @@ func (n *Node) maybeStartRound(now time.Duration) {
 		return
 	}
 	keep := r.segment
-	r.saved = mustSave || !n.maySkipSaving()
-	if r.saved {
-		r.began = now
-	}
+	n.planRound(now, mustSave)
 	r.running, r.kept, r.grown = true, r.grown, 0
 	var segment uint64
 	n.run(LogLane, func(time.Duration) (err error) {
@@ -111,6 +119,21 @@ func (n *Node) maybeStartRound(now time.Duration) {
 	})
 }
 
+// planRound decides whether the round that begins now saves the groups.
+func (n *Node) planRound(now time.Duration, mustSave bool) {
+	r := &n.rounds
+	r.long = !mustSave && n.affordsLongLog()
+	if r.long {
+		r.longAt = now
+	}
+	r.saved = mustSave || !n.maySkipSaving()
+	if r.saved {
+		r.began, r.maySkip = now, mostSkippedRounds
+	} else {
+		r.maySkip--
+	}
+}
+
 // maySkipSaving reports whether the next round can leave the checkpoints as they are. Afterwards they cover none
 // of the log, so a start on a full disk would have nothing to delete. So there must be ample room.
 func (n *Node) maySkipSaving() bool {
@@ -118,7 +141,17 @@ func (n *Node) maySkipSaving() bool {
 	isLarge := usual > n.options.CheckpointBytes
 	isLate := n.rounds.grown > 2*usual
 	hasRoom := n.rounds.freeAfter > 2*usual
-	return n.rounds.saved && isLarge && !isLate && hasRoom
+	return n.rounds.maySkip > 0 && (n.rounds.saved || n.rounds.long) && isLarge && !isLate && hasRoom
+}
+
+// affordsLongLog reports whether the node is large, has room for two more rounds as it is, and has little memory that waits for a checkpoint.
+func (n *Node) affordsLongLog() bool {
+	var rows, tombstones int
+	for _, g := range n.groups {
+		rows, tombstones = rows+g.condition.Rows, tombstones+g.condition.Tombstones
+	}
+	usual := n.roundBytes()
+	return usual > n.options.CheckpointBytes && n.rounds.free > 2*usual && tombstones <= fewTombstones+rows/rowsPerTombstone
 }
 
 func (n *Node) continueRound(next int, keep uint64) {
@@ -128,8 +161,11 @@ func (n *Node) continueRound(next int, keep uint64) {
 			return
 		}
 	}
+	trim := (*wal.Log).Trim
 	if n.shortOfRoom() {
 		keep = n.rounds.segment // a member that lags must then fetch a snapshot
+	} else if n.rounds.long {
+		trim = (*wal.Log).Recycle
 	}
 	needed := keep
 	for _, g := range n.groups {
@@ -144,7 +180,7 @@ func (n *Node) continueRound(next int, keep uint64) {
 		var free int64
 		var unknown error
 		n.run(CheckpointLane, func(time.Duration) error {
-			err := n.log.Trim(needed)
+			err := trim(n.log, needed)
 			free, unknown = n.options.Folder.Free()
 			return err
 		}, func(now time.Duration) {

@@ -16,3 +16,31 @@ func TestASlowRoundPutsTheNextOffOnlySoFar(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeSavesInEveryFourthRoundOnlyIfItCanAffordTheLog(t *testing.T) {
+	const held, rows = 1 << 30, 4 << 20
+	for name, c := range map[string]struct {
+		held, free int64
+		tombstones int
+		want       string
+	}{
+		"ample room":      {held, 3 * held, rows / 100, "S---S---S"},
+		"many tombstones": {held, 3 * held, rows / 10, "S-S-S-S-S"},
+		"little room":     {held, held, 0, "SSSSSSSSS"},
+		"a small model":   {held / 100, 3 * held, 0, "SSSSSSSSS"},
+	} {
+		n := &Node{options: Options{CheckpointBytes: 64 << 20}, rounds: rounds{free: c.free, freeAfter: c.free}}
+		n.groups = []*group{{condition: Condition{Held: c.held, Rows: rows, Tombstones: c.tombstones}}}
+		got := ""
+		for round := range len(c.want) {
+			n.planRound(time.Duration(round)*time.Hour, false)
+			got += map[bool]string{true: "S", false: "-"}[n.rounds.saved]
+		}
+		if got != c.want {
+			t.Errorf("with %s the rounds are %s, not %s", name, got, c.want)
+		}
+		if !n.rounds.rested(time.Duration(len(c.want))*time.Hour, 30*time.Minute) {
+			t.Errorf("with %s it would not save once the log has stopped growing", name)
+		}
+	}
+}

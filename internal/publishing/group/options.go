@@ -189,6 +189,8 @@ type Condition struct {
 	Reach int
 	// Unsaved and Held are the bytes changed since the last checkpoint, and in all.
 	Unsaved, Held int64
+	// Rows leaves out the Tombstones, whose memory is freed only once a checkpoint covers them.
+	Rows, Tombstones int
 	// TagBytes is what an image takes beyond Held for the tags of past landmarks. It counts for room, but does not space the rounds out.
 	TagBytes int64
 }

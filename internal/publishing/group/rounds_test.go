@@ -9,7 +9,7 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
-func TestALargeNodeSavesInEveryOtherRoundAndCutsItsLogInEach(t *testing.T) {
+func TestALargeNodeSavesInOnlySomeRoundsAndStillCutsItsLog(t *testing.T) {
 	script(t, 3, 1, func(w *world) {
 		m := w.machines[2]
 		w.checkpointBytes = 1 // which makes any node a large one

@@ -26,8 +26,11 @@ func (l *Ledger) applyMerged(now time.Duration, data []byte) (count uint64, refu
 	}
 	l.outcomes = l.outcomes[:0]
 	defer l.holdCopies(false)
-	for _, part := range parts {
-		l.holdCopies(l.mayHoldCopies(part))
+	prefetched := 0
+	for i, part := range parts {
+		if l.holdCopies(l.mayHoldCopies(part)); l.holdsCopies && i >= prefetched {
+			prefetched = i + l.prefetchParts(parts[i:])
+		}
 		version, err := l.Apply(now, part)
 		l.outcomes = append(l.outcomes, Outcome{Version: version, Unchanged: l.unchanged, Err: err})
 		refusal = cmp.Or(refusal, err)

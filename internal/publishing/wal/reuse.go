@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -49,6 +50,14 @@ func (l *Log) Trim(keep uint64) error {
 	if err != nil {
 		return err
 	}
+	return l.retireBefore(keep, room)
+}
+
+// Recycle is Trim for a log that will soon grow as long again. It keeps all its files as spares.
+func (l *Log) Recycle(keep uint64) error { return l.retireBefore(keep, math.MaxInt64) }
+
+// retireBefore makes spares of at most room bytes.
+func (l *Log) retireBefore(keep uint64, room int64) error {
 	// One at a time, oldest first, so that a crash leaves no hole.
 	for _, segment := range l.segments() {
 		if segment >= keep {
