@@ -111,7 +111,7 @@ func (c *Copy) commitSome(now time.Duration, version row.Version, writes []Write
 		if i%prefetch.Batch == 0 {
 			p.PrefetchFeeds(table, slots[i:min(i+prefetch.Batch, len(slots))])
 		}
-		prefetchAhead(table, slots, i)
+		table.PrefetchAhead(slots, i)
 		write := &writes[i]
 		slot, old := commit.Find(slots[i], write.Key)
 		if !sparing.spares(p.Rows, old, write, version) {
@@ -125,19 +125,6 @@ func (c *Copy) commitSome(now time.Duration, version row.Version, writes []Write
 		}
 	}
 	return writes[len(slots):]
-}
-
-func prefetchAhead(table *rowset.Table, slots []store.Slot, i int) {
-	const ahead = 6
-	first := i + ahead
-	if i == 0 {
-		first = 0
-	}
-	for j := first; j <= i+ahead && j < len(slots); j++ {
-		if slots[j] != store.NoSlot {
-			table.PrefetchRow(slots[j], true)
-		}
-	}
 }
 
 // ReportSparedLocked tells sparing of the writes whose rows have had the same bytes since before a version.

@@ -55,11 +55,8 @@ func (c *Commit) Write(slot store.Slot, value []byte, importance float32) {
 		slot = c.table.Insert(change.new.Key)
 	}
 	change.ref.Slot, change.new.Value, change.Importance, change.measurements = uint32(slot), value, importance, 0
-	if change.old.Deleted() {
-		p.planner.Created(change.Now, change.ref)
-	} else {
-		p.planner.Written(change.Now, change.ref)
-	}
+	p.countWrite(change.Now, change.ref, &change.old)
 	p.record(change)
-	p.set(c.table, slot, change.new)
+	c.table.Set(slot, change.new.Version, value)
+	p.noteSet(&change.new)
 }

@@ -152,10 +152,15 @@ func (o *benchOrigin) publish(ids []int) {
 	for stage, p := range map[string]*Partition{"leader-apply": o.leader, "follower-apply": o.follower, "bare-apply": o.bare} {
 		o.inBatches(stage, ids, func(id row.Table, keys []row.Key) {
 			table := p.Rows.Table(id)
-			p.Prefetch(slots, table, keys)
+			var commit Commit
+			commit.Begin(p, table, version, o.now, o.now)
+			slots := slots[:len(keys)]
+			table.Locate(slots, keys)
+			p.PrefetchFeeds(table, slots)
 			for i, key := range keys {
-				value := o.values[(uint64(key)+uint64(o.now/benchStep))%uint64(len(o.values))]
-				p.MergeAt(table, slots[i], row.Row{Key: key, Version: version, Value: value}, Arrival{Now: o.now, Born: o.now})
+				table.PrefetchAhead(slots, i)
+				slot, _ := commit.Find(slots[i], key)
+				commit.Write(slot, o.values[(uint64(key)+uint64(o.now/benchStep))%uint64(len(o.values))], 0)
 			}
 		})
 		p.Rows.Advance(version)
