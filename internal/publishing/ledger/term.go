@@ -81,7 +81,9 @@ func (l *Ledger) nameTerm(body []byte) error {
 // issue must come before any copy takes a version. A term enters the history only with
 // its first version, so a backup that lacks nothing but elections has lost nothing.
 // If it reports false, no copy may take the version: the ledger is damaged, and will apply the entry after a reload.
-func (l *Ledger) issue(version row.Version) bool { return l.issueForRows(version) && !l.versionDamaged() }
+func (l *Ledger) issue(version row.Version) bool {
+	return l.issueForRows(version) && !l.versionDamaged()
+}
 
 // issueForRows is issue for a publish, which has read no older term.
 func (l *Ledger) issueForRows(version row.Version) bool {
