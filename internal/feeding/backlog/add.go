@@ -6,7 +6,7 @@ func (b *Backlog) Copy(from *Backlog, ticket Ticket) Ticket {
 		return b.join(ticket)
 	}
 	entry := from.At(ticket)
-	return b.Add(&entry, from.Base(entry))
+	return b.Add(&entry, from.Base(&entry))
 }
 
 // someBase stands for any base that is kept.

@@ -80,14 +80,15 @@ func (b *Backlog) Has(ref priority.Ref) bool {
 	return pending || b.HasOverflowed(ref)
 }
 
-// Checked returns the entry of a ticket that was kept elsewhere. If that names none, a bit has flipped, and the store is damaged.
-func (b *Backlog) Checked(ticket Ticket) (entry Entry, found bool) {
+// Checked loads the entry of a ticket that was kept elsewhere. If that names none, a bit has flipped, and the store is damaged.
+func (b *Backlog) Checked(ticket Ticket, entry *Entry) (found bool) {
 	r := b.pool.checked(ticket)
 	if r == nil || !b.owns(r) {
 		b.store.damaged = true
-		return Entry{}, false
+		return false
 	}
-	return r.entry(), true
+	r.load(entry)
+	return true
 }
 
 // Sampling returns how an entry's writes are sampled. All backlogs that share the entry have the same.
@@ -97,7 +98,13 @@ func (b *Backlog) Sampling(ticket Ticket) priority.Sampling { return b.pool.at(t
 func (b *Backlog) SetSampling(ticket Ticket, s priority.Sampling) { b.pool.at(ticket).setSampling(s) }
 
 // At returns the entry of a ticket that Find, Add or a walk has just given.
-func (b *Backlog) At(ticket Ticket) Entry { return b.pool.at(ticket).entry() }
+func (b *Backlog) At(ticket Ticket) (entry Entry) {
+	b.Load(ticket, &entry)
+	return entry
+}
+
+// Load is At for the paths that every row takes.
+func (b *Backlog) Load(ticket Ticket, entry *Entry) { b.pool.at(ticket).load(entry) }
 
 // Get returns a row's entry, if it is pending.
 func (b *Backlog) Get(ref priority.Ref) (entry Entry, pending bool) {
@@ -110,7 +117,7 @@ func (b *Backlog) Get(ref priority.Ref) (entry Entry, pending bool) {
 
 // Base returns the value that the receiver holds of an entry's row, or nil if that is not kept.
 // It is good until the store next changes.
-func (b *Backlog) Base(entry Entry) []byte { return b.store.bases.value(entry.Table, entry.Base) }
+func (b *Backlog) Base(entry *Entry) []byte { return b.store.bases.value(entry.Table, entry.Base) }
 
 // BaseHash returns the xxh3 hash of the value that the receiver holds, or zero for NoBase.
 func (b *Backlog) BaseHash(ticket Ticket) uint64 {
@@ -120,7 +127,7 @@ func (b *Backlog) BaseHash(ticket Ticket) uint64 {
 	case hashedBase:
 		return b.pool.hashes.Get(uint32(ticket))
 	default:
-		return hashOf(b.Base(entry))
+		return hashOf(b.Base(&entry))
 	}
 }
 

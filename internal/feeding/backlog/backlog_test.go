@@ -65,8 +65,11 @@ func (m *modelled) check(t *rapid.T) {
 		if found, _ := m.Find(got.Ref); !present || found != ticket || got.Floor != want.floor || got.Held != want.held {
 			t.Fatalf("got %+v, want %+v", got, want)
 		}
+		if found, _ := m.FindWith(new(Found), got.Ref); found != ticket {
+			t.Fatalf("FindWith gives %+v the ticket %d, not %d", got, found, ticket)
+		}
 		value := valueOf(got.Ref, got.Held)
-		if want.hasValue != (m.BaseHash(ticket) == hashOf(value)) || got.Base.Kept() && !bytes.Equal(m.Base(got), value) {
+		if want.hasValue != (m.BaseHash(ticket) == hashOf(value)) || got.Base.Kept() && !bytes.Equal(m.Base(&got), value) {
 			t.Fatalf("%+v has the wrong base", got)
 		}
 		if got.Base == hashedBase {
@@ -187,6 +190,11 @@ func TestBacklogsThatShareRecordsDoNotDisturbEachOther(t *testing.T) {
 // Rows 0 to 3 are pending, at floors 10 to 13, and row 1 has a second record. Row 4 is not pending.
 // Every bit of row 1's records is flipped in turn, and every bit of the index for rows 1 and 4.
 func TestNoFlippedBitLosesAPendingRowUnnoticed(t *testing.T) {
+	flipEveryBit(t, (*Backlog).Find)
+	flipEveryBit(t, func(b *Backlog, ref priority.Ref) (Ticket, bool) { return b.FindWith(new(Found), ref) })
+}
+
+func flipEveryBit(t *testing.T, find func(*Backlog, priority.Ref) (Ticket, bool)) {
 	const recordBits = int(8 * recordBytes)
 	for bit := range 2*recordBits + 64 {
 		s, _ := newTestStore(t, 1<<30)
@@ -207,19 +215,19 @@ func TestNoFlippedBitLosesAPendingRowUnnoticed(t *testing.T) {
 		default:
 			flip(unsafe.Pointer(&cells[4]), bit%32)
 		}
-		if b.Has(priority.Ref{Slot: 4}) {
+		if _, pending := find(b, priority.Ref{Slot: 4}); pending || b.Has(priority.Ref{Slot: 4}) {
 			t.Fatalf("bit %d: a row seems to be pending, so its next change would not be recorded", bit)
 		}
 		for slot := range uint32(4) {
 			floor := row.Version(10 + slot)
-			ticket, pending := b.Find(priority.Ref{Slot: slot})
+			ticket, pending := find(b, priority.Ref{Slot: slot})
 			if lowest := b.Lowest(100); lowest > floor {
 				t.Fatalf("bit %d: the frontier is %d, and a row waits at %d", bit, lowest, floor)
 			}
 			if s.Damaged() {
 				break
 			}
-			if !pending || b.At(ticket).Floor != floor || b.At(ticket).Held != 5 || string(b.Base(b.At(ticket))) != "base" {
+			if !pending || b.At(ticket).Floor != floor || b.At(ticket).Held != 5 || string(b.Base(new(b.At(ticket)))) != "base" {
 				t.Fatalf("bit %d: row %d has changed, and that goes unnoticed", bit, slot)
 			}
 			b.Remove(ticket)
@@ -261,7 +269,7 @@ func TestSheddingGivesMemoryBackAndSparesTheRowsThatAreNotOverdue(t *testing.T) 
 		t.Errorf("%d bytes are in use of %d, and %d rows have lost their bases", account.used, account.limit, b.Spilled())
 	}
 	for ticket := range b.From(rows / 2) {
-		if entry := b.At(ticket); !bytes.Equal(b.Base(entry), valueOf(entry.Ref, 0)) {
+		if entry := b.At(ticket); !bytes.Equal(b.Base(&entry), valueOf(entry.Ref, 0)) {
 			t.Fatalf("row %d has lost its base", entry.Slot)
 		}
 	}

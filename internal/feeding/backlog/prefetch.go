@@ -45,7 +45,7 @@ func (b *Backlog) PrefetchTickets(tickets []Ticket) { paged.PrefetchEach(&b.pool
 
 // PrefetchBases prepares for a look at some bases.
 func (b *Backlog) PrefetchBases(table uint32, bases []Base) {
-	numbers := make([]uint32, 0, prefetch.Batch)
+	numbers := make([]uint32, 0, 2*prefetch.Batch)
 	for _, base := range bases {
 		if base.Kept() {
 			numbers = append(numbers, base.number())

@@ -54,8 +54,10 @@ const (
 	recordBytes = int64(unsafe.Sizeof(record{}))
 )
 
-func (r *record) entry() Entry {
-	return Entry{Ref: r.ref, Floor: r.floor, Held: r.held, Base: r.base, Bytes: r.bytes(), HeldDeleted: r.packed&deletedBit != 0}
+// load sets the fields one by one. Copying a whole struct that has just been written stalls the processor.
+func (r *record) load(entry *Entry) {
+	entry.Table, entry.Slot, entry.Floor, entry.Held = r.ref.Table, r.ref.Slot, r.floor, r.held
+	entry.Base, entry.Bytes, entry.HeldDeleted = r.base, r.bytes(), r.packed&deletedBit != 0
 }
 
 func (r *record) bytes() uint32 { return r.packed & mostBytes }

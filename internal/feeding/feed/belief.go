@@ -68,7 +68,7 @@ func (f *Feed) addWithoutBase(now time.Duration, entry backlog.Entry, importance
 		f.backlog.AddImportance(ticket, importance)
 	}
 	if !f.order.standby {
-		f.order.schedule(now, ticket, priority.Item{Ref: entry.Ref, Born: f.order.born(entry.Floor), Bytes: int(entry.Bytes), Importance: importance})
+		f.order.schedule(now, ticket, &priority.Item{Ref: entry.Ref, Born: f.order.born(entry.Floor), Bytes: int(entry.Bytes), Importance: importance})
 	}
 }
 

@@ -55,6 +55,7 @@ func (c *Commit) Write(slot store.Slot, value []byte, importance float32) {
 		slot = c.table.Insert(change.new.Key)
 	}
 	change.ref.Slot, change.new.Value, change.Importance, change.measurements = uint32(slot), value, importance, 0
+	change.found.Forget()
 	p.countWrite(change.Now, change.ref, &change.old)
 	p.record(change)
 	c.table.Set(slot, change.new.Version, value)

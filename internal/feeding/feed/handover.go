@@ -42,7 +42,7 @@ func (h *Handover) Next(pace Pace) (bases []*wire.Base) {
 			continue
 		}
 		const overhead = 40
-		value := slices.Clone(pending.Base(entry))
+		value := slices.Clone(pending.Base(&entry))
 		bases = append(bases, &wire.Base{
 			Table: uint64(p.table(entry.Ref).ID()), Key: uint64(p.row(entry.Ref).Key),
 			From: uint64(entry.Held), To: uint64(max(entry.Held, entry.Floor)), Value: value,

@@ -27,7 +27,8 @@ func (o *order) changed(c *change, ticket backlog.Ticket, pending bool) {
 		return
 	}
 	o.inflow.changes++
-	entry := o.backlog.At(ticket)
+	entry := new(backlog.Entry)
+	o.backlog.Load(ticket, entry)
 	skipped, taken := uint8(0), true
 	if pending && entry.Base.Kept() && c.Importance == 0 && !c.new.Deleted() && !c.old.Deleted() {
 		skipped, taken = c.sample(o.backlog, ticket, entry)
@@ -35,8 +36,8 @@ func (o *order) changed(c *change, ticket backlog.Ticket, pending bool) {
 	if !taken {
 		return
 	}
-	item := o.measure(c, entry)
-	item.Skipped = skipped
+	item := &priority.Item{Skipped: skipped}
+	o.measure(c, entry, item)
 	if !pending {
 		o.inflow.sized++
 		o.inflow.bytes += item.Bytes
@@ -52,7 +53,7 @@ func (o *order) changedUnmeasured(c *change, ticket backlog.Ticket, pending bool
 	if pending && len(c.old.Value) == len(c.new.Value) {
 		return
 	}
-	item := priority.Item{Ref: c.ref, Born: c.Born, Bytes: rawBytes(c.new)}
+	item := &priority.Item{Ref: c.ref, Born: c.Born, Bytes: rawBytes(c.new)}
 	if floor := o.backlog.At(ticket).Floor; floor > c.floor {
 		item.Born = o.born(floor)
 	}
@@ -61,7 +62,7 @@ func (o *order) changedUnmeasured(c *change, ticket backlog.Ticket, pending bool
 
 // sample decides whether the queue hears of a change to a row that was pending; see priority.Sampling.
 // Feeds that share the entry decide alike.
-func (c *change) sample(pending *backlog.Backlog, ticket backlog.Ticket, entry backlog.Entry) (skipped uint8, taken bool) {
+func (c *change) sample(pending *backlog.Backlog, ticket backlog.Ticket, entry *backlog.Entry) (skipped uint8, taken bool) {
 	if earlier := c.measuredFrom(entry.Base); earlier != nil {
 		return earlier.sampling.Skipped(), true
 	}
@@ -87,21 +88,18 @@ func (c *change) measuredFrom(base backlog.Base) *measurement {
 	return nil
 }
 
-// measure returns what the queue needs to know of a change, given the row's entry.
-func (o *order) measure(c *change, entry backlog.Entry) priority.Item {
+// measure fills in what the queue needs to know of a change, given the row's entry.
+func (o *order) measure(c *change, entry *backlog.Entry, item *priority.Item) {
 	measured := c.measureFrom(o.backlog, entry)
-	item := priority.Item{
-		Ref: c.ref, Born: c.Born, Importance: c.Importance, New: entry.HeldDeleted,
-		HasBase: entry.Base.Kept(), Distance: measured.distance, Bytes: int(measured.bytes),
-	}
+	item.Ref, item.Born, item.Importance, item.New = c.ref, c.Born, c.Importance, entry.HeldDeleted
+	item.HasBase, item.Distance, item.Bytes = entry.Base.Kept(), measured.distance, int(measured.bytes)
 	if !item.HasBase {
 		item.Bytes = o.bytesWithoutBase(c.table, c.new)
 	}
-	return item
 }
 
 // measureFrom does the part of measure that is the same for all feeds with the entry's base.
-func (c *change) measureFrom(pending *backlog.Backlog, entry backlog.Entry) *measurement {
+func (c *change) measureFrom(pending *backlog.Backlog, entry *backlog.Entry) *measurement {
 	if earlier := c.measuredFrom(entry.Base); earlier != nil {
 		return earlier
 	}

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/backlog"
@@ -51,7 +52,8 @@ func (o *order) reset() {
 
 // remove precedes the removal of an entry from the backlog.
 func (o *order) remove(ticket backlog.Ticket) {
-	if o.partition.table(o.backlog.At(ticket).Ref).ID().Dense() {
+	var entry backlog.Entry
+	if o.backlog.Load(ticket, &entry); o.partition.table(entry.Ref).ID().Dense() {
 		o.layers.remove(ticket)
 	} else if !o.standby {
 		o.queue.Remove(ticket)
@@ -67,12 +69,12 @@ func (o *order) added(ticket backlog.Ticket, ref priority.Ref) backlog.Ticket {
 	return ticket
 }
 
-func (o *order) schedule(now time.Duration, ticket backlog.Ticket, item priority.Item) {
+func (o *order) schedule(now time.Duration, ticket backlog.Ticket, item *priority.Item) {
 	o.backlog.SetBytes(ticket, item.Bytes)
 	if o.partition.table(item.Ref).ID().Dense() {
 		o.layers.resize(ticket, int64(item.Bytes))
 	} else if !o.standby {
-		o.queue.Put(now, ticket, item)
+		o.queue.Put(now, ticket, *item)
 	}
 }
 
@@ -109,15 +111,21 @@ func (o *order) reschedule(now time.Duration, ticket backlog.Ticket) {
 	p, entry := o.partition, o.backlog.At(ticket)
 	current := p.row(entry.Ref)
 	arrival := Arrival{Born: o.born(entry.Floor), Importance: o.backlog.Importance(ticket)}
-	item := o.measure(&change{Arrival: arrival, table: p.table(entry.Ref).ID(), ref: entry.Ref, old: current, new: current}, entry)
+	item := new(priority.Item)
+	o.measure(&change{Arrival: arrival, table: p.table(entry.Ref).ID(), ref: entry.Ref, old: current, new: current}, &entry, item)
 	o.schedule(now, ticket, item)
 }
 
+// chosenRow has been taken off the queue, and is still in the backlog.
+type chosenRow struct {
+	backlog.Entry
+	ticket backlog.Ticket
+}
+
 // choose takes a message's worth of the rows whose turn it is off the queue.
-// It leaves their tickets in scratch, and returns their entries.
-func (o *order) choose(now time.Duration, pace Pace, scratch *Scratch) []backlog.Entry {
+func (o *order) choose(now time.Duration, pace Pace, scratch *Scratch) []chosenRow {
 	tables := o.partition.Rows.Tables()
-	scratch.tickets, scratch.chosen = scratch.tickets[:0], scratch.chosen[:0]
+	scratch.tickets = scratch.tickets[:0]
 	for bytes, raw := 0, 0; bytes < pace.Bytes && raw < maxBlockBytes; {
 		choice, popped := o.queue.Pop(now, pace.BytesPerSecond)
 		if !popped {
@@ -128,12 +136,12 @@ func (o *order) choose(now time.Duration, pace Pace, scratch *Scratch) []backlog
 		raw += tables[choice.Table].ID().Width()
 	}
 	o.backlog.PrefetchTickets(scratch.tickets)
-	for _, ticket := range scratch.tickets {
-		entry, found := o.backlog.Checked(ticket)
-		if !found {
+	scratch.chosen = slices.Grow(scratch.chosen[:0], len(scratch.tickets))[:len(scratch.tickets)]
+	for i, ticket := range scratch.tickets {
+		scratch.chosen[i].ticket = ticket
+		if !o.backlog.Checked(ticket, &scratch.chosen[i].Entry) {
 			return nil
 		}
-		scratch.chosen = append(scratch.chosen, entry)
 	}
 	return scratch.chosen
 }

@@ -58,7 +58,7 @@ func (f *Feed) states(id row.Table, keys row.Range) iter.Seq2[row.Row, row.Row] 
 			present := f.partition.Rows.Read(table, slot)
 			believed := present
 			if entry, pending := f.backlog.Get(refOf(table, slot)); pending && (entry.Base.Kept() || entry.HeldDeleted) {
-				believed = row.Row{Key: present.Key, Version: entry.Held, Value: f.backlog.Base(entry)}
+				believed = row.Row{Key: present.Key, Version: entry.Held, Value: f.backlog.Base(&entry)}
 			}
 			if !yield(present, believed) {
 				return

@@ -16,6 +16,8 @@ type forecast struct {
 	History        // this receiver's
 
 	cohorts [levels * levels * stepClasses]cohort
+	// learned repeats the cohorts' rates, close enough together to stay in the cache.
+	learned [levels * levels * stepClasses]rates
 	updated tick
 	// informed: read rates are in use. Until then, and while a history is coming in, write rates stand in.
 	informed   bool
@@ -78,12 +80,12 @@ func (f *forecast) rates(now tick, row *waiting) rates {
 	writeLevel, readLevel := level(r.writes*f.writes.history(now)), level(r.reads*f.reads.history(listened))
 	f.enrol(now, row, (writeLevel*levels+readLevel)*stepClasses+cohortID(row.step))
 	if writeLevel != busy {
-		r.writes = f.cohorts[row.cohort].writes.rate
+		r.writes = f.learned[row.cohort].writes
 	}
 	if !f.informed {
 		r.reads = r.writes
 	} else if readLevel != busy {
-		r.reads = f.cohorts[row.cohort].reads.rate
+		r.reads = f.learned[row.cohort].reads
 	}
 	return r
 }
@@ -106,7 +108,7 @@ func (f *forecast) inform(now tick) (changed bool) {
 	if informed := f.heard() && now >= f.recallEnds; informed != f.informed {
 		f.informed, f.updated, changed = informed, longAgo, true
 		for i := range f.cohorts {
-			f.cohorts[i].reads = evidence{}
+			f.cohorts[i].reads, f.learned[i].reads = evidence{}, 0
 		}
 	}
 	return changed
@@ -125,6 +127,9 @@ func (f *forecast) update(now tick) (keep float64, updated bool) {
 	for id := range levels * levels {
 		plain := rates{writes: countOfLevel[id/levels] / writeHistory, reads: countOfLevel[id%levels] / readHistory}
 		family(f.cohorts[id*stepClasses:][:stepClasses]).update(now, keep, listening, plain)
+	}
+	for i := range f.cohorts {
+		f.learned[i] = rates{writes: f.cohorts[i].writes.rate, reads: f.cohorts[i].reads.rate}
 	}
 	return keep, true
 }

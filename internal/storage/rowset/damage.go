@@ -104,7 +104,12 @@ func (s *Set) CheckLeaving(table *Table, leaving row.Row) {
 		s.damage.found.Store(true)
 		return
 	}
-	if stored := s.Read(table, slot); stored.Version != leaving.Version || !bytes.Equal(stored.Value, leaving.Value) {
+	s.CheckLeavingAt(table, slot, &leaving)
+}
+
+// CheckLeavingAt is CheckLeaving, given the slot that the row was read from.
+func (s *Set) CheckLeavingAt(table *Table, slot store.Slot, leaving *row.Row) {
+	if stored := s.Read(table, slot); stored.Key != leaving.Key || stored.Version != leaving.Version || !bytes.Equal(stored.Value, leaving.Value) {
 		s.damage.found.Store(true)
 	}
 }

@@ -49,6 +49,19 @@ var noSegment segment
 
 func locate(slots []Slot, tables []*Table, keys []row.Key) {
 	var segments [locateBatch]*segment
+	askForHomes(&segments, tables, keys)
+	records := make([]*byte, 0, locateBatch)
+	for i, key := range keys {
+		slots[i] = segments[i].guess(prefixOf(key))
+		if slots[i] != NoSlot {
+			records = append(records, &tables[i].records.record(uint32(slots[i]))[0])
+		}
+	}
+	prefetch.Each(records, valueOffset)
+}
+
+// askForHomes finds each key's segment, and asks for the entries at which a search of it will begin.
+func askForHomes(segments *[locateBatch]*segment, tables []*Table, keys []row.Key) {
 	for i, t := range tables {
 		segments[i] = &noSegment
 		if t != nil {
@@ -68,15 +81,18 @@ func locate(slots []Slot, tables []*Table, keys []row.Key) {
 		}
 	}
 	prefetch.Each(homes, probeBytes)
+}
 
-	records := make([]*byte, 0, locateBatch)
-	for i, key := range keys {
-		slots[i] = segments[i].guess(prefixOf(key))
-		if slots[i] != NoSlot {
-			records = append(records, &tables[i].records.record(uint32(slots[i]))[0])
+// PrefetchIndexes is PrefetchIndex for many keys, whose waits then overlap.
+func (t *Table) PrefetchIndexes(keys []row.Key) {
+	var tables [locateBatch]*Table
+	var segments [locateBatch]*segment
+	for some := range slices.Chunk(keys, locateBatch) {
+		for i := range some {
+			tables[i] = t
 		}
+		askForHomes(&segments, tables[:len(some)], some)
 	}
-	prefetch.Each(records, valueOffset)
 }
 
 // Holds reports whether a slot from Locate is that of a key. No row may have been removed in between.

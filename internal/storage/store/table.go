@@ -155,12 +155,10 @@ func (t *Table) noteSet(slot Slot, version row.Version, live bool) {
 
 // Row returns the row in a slot. The value of a fixed-width row is the store's
 // own memory: it is good until the next write to that slot.
-func (t *Table) Row(slot Slot) row.Row {
+func (t *Table) Row(slot Slot) (found row.Row) {
 	record := t.records.At(uint32(slot))
-	found := row.Row{
-		Key:     row.Key(binary.LittleEndian.Uint64(record)),
-		Version: row.Version(binary.LittleEndian.Uint64(record[versionOffset:])),
-	}
+	found.Key = row.Key(binary.LittleEndian.Uint64(record))
+	found.Version = row.Version(binary.LittleEndian.Uint64(record[versionOffset:]))
 	switch {
 	case t.id.Dense():
 		found.Value = t.layers[slot]
