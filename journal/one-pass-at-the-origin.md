@@ -1,6 +1,6 @@
 # One pass at the origin
 
-**The problem.** Applying rows, ordering backlogs and writing checkpoints were two fifths of a rounded row's CPU at the origin, and over half of an exact one's.
+**The problem.** Applying, choosing, coding and saving rows were two fifths of a rounded row's CPU at the origin, and over half of an exact one's.
 The three members wrote 1,584 bytes to disk for a row of 256.
 
 **How it was measured.** `BenchmarkApply` in `internal/publishing/ledger` has a follower apply merged entries of rounded rows to 512 MB.
@@ -17,7 +17,7 @@ The three members wrote 1,584 bytes to disk for a row of 256.
 - **One pass.** Leaving a row alone, recording it for a rollback and writing it each searched for it. `exporter.commitSome` now finds and checks the old row once, and does all three.
 - **Much of the time was copies of structs.** Go copies one with 16-byte moves. If its fields were just written 8 bytes at a time, that load must wait until every earlier store has reached the cache,
   and those stores were the row's own misses. `sharing.Log.Add`, `feed.Commit` and `backlog.Load` therefore set fields one by one.
-- **A part took 13 allocations,** in its writer's record, an HMAC and the lists of unchanged rows. It now takes under half of one.
+- **A part took 13 allocations,** for its writer's record and an HMAC. It now takes under half of one.
 - **Small parts are prefetched together** (`ledger/prefetch.go`). Parts of 10 rows went from 1,103 ns to 1,065 and 1,011, and parts of 25 from 905 to 819 and 743. That is near the noise. Parts of 50 gained nothing, and are left out.
 
 ### The checksums
