@@ -39,4 +39,28 @@ The experiment also hid the entry from Raft, to spare its copy. That copy is wha
 
 ## Measured
 
-The runs are under way.
+One run each, on six cores of a busy virtual machine, with no violation: `freshet-lab run crowd --size 256MB --trainers 240 --shards 1 --warm-up '8s real' --measure '14s real'`,
+without `warm_memory`. That is 98,000 rows a second, in parts of about 11 rows, which favours epochs more than the full `crowd` does.
+
+| | origin, µs a row | relays | publish p99, ms | origin's memory over the model | total error |
+|---|---|---|---|---|---|
+| `6e145112` | 31.4 | 5.1 | 80 | 9.2 | 4.2e-6 |
+| `83365a0f`, which adds only this | 19.1 | 3.8 | 70 | 9.4 | 8.4e-6 |
+
+The error doubles because the lab's speed of 100 makes an epoch last 4.8 model seconds. The changes were not measured one by one.
+Reading, decoding and checking messages is now 9% of the origin's CPU. Applying is 23%, the link's sender 15%, receiving from Raft 8% and the scheduler 7%.
+
+**The full `crowd` has no figure yet.** On a new machine of 32 cores, with `warm_memory` cut from 20 to 6 to save time, four runs were stopped by a time limit of 70 to 100 s during their last checks,
+and before they had printed one: two of this code with 432 trainers, one with 1,024, and one of the reference. This code had the publishers' queues too. In all four the cores were 87 to 90% busy.
+That may be the [collapse on new memory](benchmarks-in-the-targets-shape.md#a-new-machines-memory), in which case epochs do not end it. Run it unchanged, and profile it if it collapses.
+
+**Nor has `IntakeOpen` in the full shape.** Two runs there gave no output within 55 s, which included starting 312 nodes.
+With 512 trainers, 12 nodes and 48 groups on six busy cores, all opened in 8.3 and 8.9 s, and no leader was lost. That shape was not run before the change.
+It took 4.7 ms on the origin and 2.9 ms in the trainer for each pair of a trainer and a node. In the full shape that would be 190 core-seconds, or about 9 s of the 20 cores that idling leaves.
+The origin's profile is flat: handshakes 12%, Raft's messages 14%, gRPC's writer 7% and applying 5%.
+
+## Next
+
+- Have a link's sender wait a few milliseconds for the rest of an epoch's groups. Its writes are 5% of the origin's CPU.
+- Followers still allocate and clear each frame that they receive.
+- Openings that wait for group 0 take no turns, and only their bytes are limited.

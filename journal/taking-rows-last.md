@@ -19,4 +19,21 @@ The node cannot keep a queue from forming in gRPC's buffers, where requests grow
 
 ## Measured
 
-The runs are under way.
+One run each, on a busy virtual machine, with no violation. The earlier figures are of `cce6a6c3`, from other hours.
+
+| 300 trainers offer 50,000 rows a second for 40 s, to three nodes on one core | acknowledged a second | stalest row served |
+|---|---|---|
+| before | 41,000 | 36 s, and growing |
+| with turns and epochs, and the earlier client | 32,000 | 0.28 s |
+
+The earlier rate left out most of the feeding. Publishes waited for up to 24 s, so some must have expired and been sent again.
+
+| `origin-overload`, on six cores | sustained | `goodput_share` | worst delivery, s | recovered, s | kinds of critical warning |
+|---|---|---|---|---|---|
+| the reference, twice | 81,626; 31,245 | 0.09; 1.23 | 43; 57 | never; 0 | 5; 5 |
+| with turns, epochs and an early form of the publishers' queues | 57,694 | 1.26 | 1.3 | 0 | **1** |
+
+A share over 1 is possible because a backlog comes in larger batches. The machine's speed also drifts.
+
+**The run still fails,** on one `no_leader`. No node was found sick and no leader was lost, but a node handed a group over twice in the burst, because the same work had taken it 2.1 times as long as its peers on the same core.
+Status probably saw one of those handovers. That is not proved. The remedy would be a stricter test for shedding, or a status that does not call a handover critical.
