@@ -1,0 +1,53 @@
+# A host applies a row in one pass, from bit planes
+
+## The problem
+
+At the target 84 relays and hosts apply every row, so they take most of the fleet's CPU. In `bench/shard wide` a host of `b66370e3` took 1.68 µs a row, and a relay 5.04.
+Each of them decoded the link's code, which is made to save bytes between sites, and hashed each row four times. The floor for a host was put at 0.32 µs: 0.26 to find, fetch and write a row, and 0.06 to read and decrypt it.
+The aims were 0.35 of the reference's CPU on a host, and 0.85 on a relay.
+
+## What was built
+
+- **Rows are decoded into the records that the store will hold** (`store.Staged`). Each gets the store's checksum there, before the block's is checked, and storing it is one copy.
+  There is no fast path beside a slow one: changes, inserts, deletes and repairs all go through `feed/apply.go`.
+- **The importer gives each block of rounded rows a second form** (`coding/local.go`, `coding/planes`). Its sibling and the hosts decode that one.
+  A step counts from the multiple that is nearest to the base, so a base from before the rounding, or on another grid, costs nothing more. It has AVX2 and plain Go, for fp16, bf16 and fp32.
+- **The form is marked by its last byte,** so no message, log entry or negotiation knows of it.
+- **A block gets it only if it takes at most 104 bytes for a row of 256.** That is 15.2 Gbit/s from a relay that stands in at 960,000 rows a second, and 16.1 with Ethernet's headers.
+  The benchmark's rows take 81 bytes against the link's 49, both read off a host's socket: 11.8 Gbit/s, or 12.6. Exact rows, int8 rows and most rows of under 64 weights keep the link's code.
+- **Each row has its own checksum of 64 bits,** so a receiver that is ahead in a row skips it and takes the rest. That costs 8 of the 81 bytes. A further checksum covers the keys and versions, since a flipped version could have a needed row skipped.
+- **A connection rests for a beat of 10 ms** once it has sent all its rows, between sites too. **Frames** of planes are four times as long. **A host of three cores has two workers.**
+
+## What each change gains
+
+BOX
+
+In one package, `BenchmarkReceive` with 4 million rows whose link code is very short (29 bytes), in ns a row. The four ran side by side on a busy machine with AVX-512, twice. Each figure is the best of 12 rounds.
+
+| `b66370e3` | the link's code in one pass | planes | the importer, which also makes the planes |
+|---|---|---|---|
+| 423; 434 | 411; 435 | 305; 305 to 457 | 524; 601 |
+
+The host's 457 is of the version that only prefetched row by row; see below.
+
+## What it costs
+
+- **Bytes inside a region:** 1.65 times as many to a host, and 2.65 to the sibling, which gets both forms. A relay's log of blocks holds both too.
+- **A relay's disk.** The sibling logs the form that it has decoded, so with rounded rows a relay writes about a third more (worked out). It cannot log the link's: planes can decode against a base on which that code would fail, and the failure would show only in a replay.
+- **Staleness:** see the table.
+
+## What failed, and wrong guesses
+
+- **One pass by itself gains nearly nothing.** Hashing was thought to be a fifth of the work. But records were already under a fast CRC, and a row's time is mostly waiting for memory. It is kept because the planes need it, and it is no more code.
+- **Inserts are no faster:** 1.18 µs in order of key and 1.21 to 1.24 in no order, before and after. Over a third is the kernel's first touch of a page, and most of the rest is the index. The second search of an insert is too small a part to remove.
+- **Planes alone broke two simulations,** whose hosts have a fifth or a third more room than the link's blocks take. So relays keep both forms, and a connection that has had a backlog without ever carrying 14 MB in a second gets the link's (`mux/narrow.go`).
+  The first rule went by the rate during the backlog, and so took a host that had only paused for a narrow one. A network between 110 Mbit/s and 1.65 times the link's rate is still not told from a host that is short of CPU. The receiver would have to say which.
+- **Prefetching whole rows eight ahead, with no batch, was slower** (356 and 457 ns, against 305). A prefetch that misses the TLB seems to hold the processor up, and only a batch overlaps those waits. So the first line of each row is asked for in a batch, and the rest ahead. Batches of 16 whole rows were within the noise of that.
+- **Writes of 256 KB** gained a tenth on a host together with frames of 128 KB, in one small run. They were left out, since every connection would hold 512 KB of buffers.
+
+`9d6a8e39` and `bda49b35` have a switch for each design, and the benchmark's figures for lookups and lag. With `FRESHET_TRY=link` they are the design that lost: the link's code in one pass.
+
+## Next
+
+Of a host's time in a small shard, two fifths were decoding with the search for bases, a fifth storing, and the rest wake-ups, TLS, the copy that protobuf makes of each block, and its collection.
+Blocks that alias the frame would save about a tenth. The importer spends 0.12 µs on the planes, partly since it widens both rows to float32 in passes of their own.
