@@ -20,7 +20,17 @@ The aims were 0.35 of the reference's CPU on a host, and 0.85 on a relay.
 
 ## What each change gains
 
-BOX
+A small shard of 2 relays and 2 hosts took 150,000 rows a second, with each design beside its control on the same four busy cores, with AVX-512. One run each, in µs a row. At that rate a fifth or so of a host's figure is what it takes when idle.
+
+| change | host | relay | median lag, ms |
+|---|---|---|---|
+| one pass and planes, against the code before | 1.25 → 1.06 | 1.97 → 2.23 | 18 → 18 |
+| planes, against the link's code in one pass | 1.32 → 1.17 | 2.15 → 2.45 | 18 → 19 |
+| a beat of 20 ms between sites | 1.18 → 1.17 | 2.65 → 2.35 | 20 → 33 |
+| a rest of 20 ms inside the region, for 4 | 1.21 → 1.16 | 2.51 → 2.29 | 19 → 27 |
+| frames of 128 KB and writes of 256 KB | 1.26 → 1.14 | 2.48 → 2.39 | 19 → 19 |
+
+A beat of 10 ms has three quarters of the saving in writes that 20 has. Its blocks hold the write lock for about as long as the old ones did.
 
 In one package, `BenchmarkReceive` with 4 million rows whose link code is very short (29 bytes), in ns a row. The four ran side by side on a busy machine with AVX-512, twice. Each figure is the best of 12 rounds.
 
