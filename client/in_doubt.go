@@ -41,14 +41,13 @@ func (l *lane) probe(table string) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), left)
-	release := func() bool {
-		cancel()
-		return true
+	own := newSubmission(ctx, 1, []*lane{l})
+	stopWatching := own.release
+	own.release = func() bool {
+		defer cancel()
+		return stopWatching()
 	}
-	l.sequence++
-	l.parts = append(l.parts, &part{
-		ctx: ctx, release: release, rows: &freshetv1.Rows{Table: table}, sequence: l.sequence, lane: l, isProbe: true, done: make(chan struct{}),
-	})
+	l.add(&part{ctx: ctx, batch: own, rows: &freshetv1.Rows{Table: table}, lane: l, isProbe: true})
 }
 
 // doubtAbout returns until when copies of a sequence may land, given when they expire. The lock is held.
@@ -64,17 +63,13 @@ func (p *part) lastCopyRefused() { p.inDoubtUntil = p.earlierCopiesExpire }
 
 // wait returns the part's answer, or else its error once no copy of it can join a log.
 func (p *part) wait() (*freshetv1.PublishToGroupResponse, error) {
-	select {
-	case <-p.done:
-		if p.err == nil {
-			return p.answer, nil
-		}
-	case <-p.ctx.Done(): // the lane checks this under its lock, and so sends no further copy
-	}
+	p.batch.await(p.batch.parts) // if the context has ended, the lane sees that under its lock, and sends no further copy
 	l := p.lane
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.awaitTime(func() time.Duration { return l.doubtAbout(p.sequence, p.inDoubtUntil) })
+	if p.answer == nil {
+		l.awaitTime(func() time.Duration { return l.doubtAbout(p.sequence, p.inDoubtUntil) })
+	}
 	if p.answer == nil && p.err == nil {
 		return nil, p.abandoned()
 	}

@@ -6,36 +6,24 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/network/leader"
 )
 
-// A fencedStream ends with the refusal of its oldest request, and so answers none of the later ones.
-type fencedStream struct {
-	freshetv1.PublishService_PublishToGroupClient
-}
-
-func (fencedStream) Recv() (*freshetv1.PublishToGroupResponse, error) {
-	return nil, status.Error(codes.FailedPrecondition, "the writer has been replaced")
-}
-
-func (fencedStream) Trailer() metadata.MD { return nil }
-
 func TestAFencedPublisherWaitsForNoRequestToExpire(t *testing.T) {
-	l := &lane{writer: "trainer", epoch: 1, changed: make(chan struct{}), leaderClock: &leader.Clock{}}
+	l := &lane{writer: "trainer", epoch: 1, leaderClock: &leader.Clock{}}
 	l.leaderClock.Hear(&freshetv1.ClockReading{Clock: 1, Milliseconds: 1})
 	ctx, cancel := context.WithCancel(t.Context())
 	var parts []*part
 	for range 3 {
-		p := &part{ctx: ctx, rows: &freshetv1.Rows{}, done: make(chan struct{})}
-		l.push(p)
-		l.next(ctx)
+		p := pushEmpty(ctx, l)
+		l.Next()
 		parts = append(parts, p)
 	}
-	l.receive(fencedStream{})
+	// The stream ends with the refusal of its oldest request, and so answers none of the later ones.
+	l.Take(leader.Answer{Err: status.Error(codes.FailedPrecondition, "the writer has been replaced")})
 
 	began := time.Now()
 	cancel()

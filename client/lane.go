@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -20,14 +21,9 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
 
-const (
-	// laneSequences is below the 64 that the origin remembers, so a retry is always recognised.
-	laneSequences = 32
-	laneBytes     = 16 << 20
-	// laneTimeout is how long a stream may owe an answer before its parts go again on a new one.
-	// An answer can be lost on a connection that lives on.
-	laneTimeout = 10 * time.Second
-)
+// laneTimeout is how long a stream may owe an answer before its parts go again on a new one.
+// An answer can be lost on a connection that lives on.
+const laneTimeout = 10 * time.Second
 
 // These end a stream. They are transient, so the parts that are left go on a new one.
 var (
@@ -41,8 +37,14 @@ type part struct {
 	ctx      context.Context
 	rows     *freshetv1.Rows
 	sequence uint64
-	release  func() bool // stops watching ctx
 	lane     *lane
+	// batch is told when the part has finished, by its number there.
+	batch  *submission
+	number int
+	// allowed is what it holds of its publisher's allowance; see queue.go.
+	allowed int64
+	// inFlight is how many parts were in flight once its newest copy had been sent.
+	inFlight int
 	// isProbe marks a part with no rows, which the lane made itself; see in_doubt.go.
 	isProbe bool
 
@@ -50,17 +52,17 @@ type part struct {
 	// a log; see in_doubt.go. earlierCopiesExpire is the same without the newest copy, which went at sentAt.
 	inDoubtUntil, earlierCopiesExpire, sentAt time.Duration
 
-	done   chan struct{} // closed once answer or err is set
+	// One of these is set when it finishes, under the lane's lock.
 	answer *freshetv1.PublishToGroupResponse
 	err    error
 }
 
 func (p *part) finish(answer *freshetv1.PublishToGroupResponse, err error) {
-	if p.release != nil {
-		p.release()
+	if p.allowed > 0 {
+		p.lane.allowance.Release(p.allowed)
 	}
 	p.rows, p.answer, p.err = nil, answer, err
-	close(p.done)
+	p.batch.finish(p.number)
 }
 
 func (p *part) abandoned() error {
@@ -71,13 +73,15 @@ func (p *part) abandoned() error {
 }
 
 // lane carries one writer's parts to one group, in order and many at a time.
-// Its stream is a leader.Call, so the lanes to one node share a gRPC stream.
+// It is the leader.Caller of one call after another, so the lanes to one node share a gRPC stream.
 type lane struct {
 	group  int
 	writer string
 	epoch  uint64
 	// stampSum is the checksum of a stamp with no sequence.
 	stampSum uint64
+	// allowance is shared by all the lanes of a publisher.
+	allowance *semaphore.Weighted
 	// leaders and leaderClock are set by run.
 	leaders     *leader.Finder
 	leaderClock *leader.Clock
@@ -85,20 +89,27 @@ type lane struct {
 	unavailable atomic.Pointer[string]
 
 	mu sync.Mutex
-	// parts are unacknowledged, by rising sequence. The first sent of them are
-	// on the current stream.
-	parts    []*part
-	sent     int
-	sequence uint64 // the last one given out
-	closed   bool
-	changed  chan struct{} // closed and replaced at every change
-	// owedSince is when the current stream began to owe its next answer, if sent is not zero.
-	owedSince time.Time
+	// call is the current one, or nil.
+	call *leader.Call
+	// parts are unacknowledged, by rising sequence. The first sent of them are on the current stream.
+	parts []*part
+	sent  int
+	// bytes and sentBytes count their values.
+	bytes, sentBytes int
+	sequence         uint64 // the last one given out
+	closed           bool
+	changed          chan struct{} // closed at the next change; nil unless somebody waits
+	// owedSince is when the current stream began to owe its next answer, if there are parts.
+	// It owes one even if it is too stuck to take the request.
+	owedSince time.Duration
 	// timeout takes the place of laneTimeout if it is longer. It is twice the last wait,
 	// so a large part on a slow path gets through in the end.
 	timeout time.Duration
 	// roundTrip is how long the last answer took, with its wait behind the parts before it.
 	roundTrip time.Duration
+	// pace sets the window; see window.go. It is that of node.
+	pace pace
+	node *grpc.ClientConn
 	// failedInDoubtUntil is the latest inDoubtUntil of the parts that have left with an error.
 	failedInDoubtUntil time.Duration
 	// lastFailed is the highest sequence among those, and lastAcknowledged the highest that the group has published.
@@ -107,36 +118,12 @@ type lane struct {
 	fenced bool
 }
 
-// push queues a part once there is room, or else finishes it with an error.
-func (l *lane) push(p *part) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	p.lane = l
-	switch {
-	case !l.await(p.ctx, func() bool { return l.closed || l.hasRoom() }):
-		p.finish(nil, p.abandoned())
-	case l.closed:
-		p.finish(nil, errClosed)
-	default:
-		l.sequence++
-		p.sequence = l.sequence
-		p.release = context.AfterFunc(p.ctx, func() { l.change(func() {}) })
-		l.parts = append(l.parts, p)
-		l.announce()
-	}
-}
-
-func (l *lane) hasRoom() bool {
-	bytes := 0
-	for _, p := range l.parts {
-		bytes += len(p.rows.Values)
-	}
-	return len(l.parts) == 0 || bytes < laneBytes && l.sequence-l.parts[0].sequence+1 < laneSequences
-}
-
 // await releases the lock until ready is true. It reports false if ctx ends first.
 func (l *lane) await(ctx context.Context, ready func() bool) bool {
 	for ctx.Err() == nil && !ready() {
+		if l.changed == nil {
+			l.changed = make(chan struct{})
+		}
 		changed := l.changed
 		l.mu.Unlock()
 		select {
@@ -154,34 +141,48 @@ func (l *lane) change(edit func()) {
 	defer l.mu.Unlock()
 	edit()
 	l.dropUnwanted()
-	l.announce()
+	l.moveOn()
 }
 
-// dropUnwanted leaves the parts on the current stream, whose answers are still to come. It reports whether it dropped any.
-func (l *lane) dropUnwanted() bool {
-	dropped := false
+// moveOn follows a change to the parts. It wakes those who wait, and has the call take what may now be sent.
+func (l *lane) moveOn() {
+	l.announce()
+	if l.offer() {
+		l.call.Flush()
+	}
+}
+
+// dropUnwanted leaves the parts on the current stream, whose answers are still to come.
+func (l *lane) dropUnwanted() {
 	for i := len(l.parts) - 1; i >= l.sent; i-- {
 		p := l.parts[i]
-		table := p.rows.Table
-		switch {
-		case p.ctx.Err() != nil:
-			l.remove(i, nil, p.abandoned())
-		case l.closed && !p.isProbe:
-			l.remove(i, nil, errClosed)
-		default:
+		table, reason := p.rows.Table, p.whyUnwanted()
+		if reason == nil {
 			continue
 		}
-		dropped = true
+		l.remove(i, nil, reason)
 		if !p.isProbe {
 			l.probe(table)
 		}
 	}
-	return dropped
+}
+
+// whyUnwanted returns nil if a part is still to be sent. The lane's lock is held.
+func (p *part) whyUnwanted() error {
+	switch {
+	case p.ctx.Err() != nil:
+		return p.abandoned()
+	case p.lane.closed && !p.isProbe:
+		return errClosed
+	}
+	return nil
 }
 
 func (l *lane) announce() {
-	close(l.changed)
-	l.changed = make(chan struct{})
+	if l.changed != nil {
+		close(l.changed)
+		l.changed = nil
+	}
 }
 
 func (l *lane) remove(i int, answer *freshetv1.PublishToGroupResponse, err error) {
@@ -196,11 +197,13 @@ func (l *lane) remove(i int, answer *freshetv1.PublishToGroupResponse, err error
 		l.fenced = true
 	}
 	l.failedInDoubtUntil = max(l.failedInDoubtUntil, p.inDoubtUntil)
-	p.finish(answer, err)
-	l.parts = slices.Delete(l.parts, i, i+1)
+	l.bytes -= len(p.rows.Values)
 	if i < l.sent {
 		l.sent--
+		l.sentBytes -= len(p.rows.Values)
 	}
+	p.finish(answer, err)
+	l.parts = slices.Delete(l.parts, i, i+1)
 }
 
 // run sends parts until ctx ends.
@@ -235,36 +238,34 @@ func (l *lane) failAll(err error) {
 func (l *lane) stream(ctx context.Context, node *grpc.ClientConn) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := l.leaders.Call(ctx, l.group, node)
-	if err != nil {
-		return leader.RetryIfBroken(err)
-	}
-	var sender sync.WaitGroup
-	sender.Go(func() {
-		for request := l.next(ctx); request != nil && stream.Send(request) == nil; {
-			request = l.next(ctx)
+	call := l.leaders.Call(ctx, l.group, node, l)
+	l.change(func() {
+		if node != l.node {
+			l.node, l.pace = node, pace{}
 		}
+		l.call, l.owedSince = call, leader.Now()
 	})
-	sender.Go(func() {
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
 		l.awaitStall(ctx)
 		if ctx.Err() == nil {
 			l.leaders.EndIfSilent(node, laneTimeout)
 		}
 		cancel()
 	})
-	for err == nil {
-		err = l.receive(stream)
-	}
+	err := call.Wait()
 	cancel()
-	sender.Wait()
+	watcher.Wait()
 	l.change(func() {
 		if l.sent > 0 && errors.Is(err, leader.ErrStalled) { // perhaps by another lane, on a path that is slow for all
-			l.timeout = max(l.timeout, 2*time.Since(l.owedSince))
+			l.timeout = max(l.timeout, 2*l.owedFor())
 		}
-		l.sent = 0
+		l.call, l.sent, l.sentBytes = nil, 0, 0
 	})
 	return err
 }
+
+func (l *lane) owedFor() time.Duration { return leader.Now() - l.owedSince }
 
 // awaitStall returns once the current stream has owed an answer for too long, or ctx ends.
 func (l *lane) awaitStall(ctx context.Context) {
@@ -278,8 +279,8 @@ func (l *lane) awaitStall(ctx context.Context) {
 		}
 		l.mu.Lock()
 		var waited time.Duration
-		if l.sent > 0 {
-			waited = time.Since(l.owedSince)
+		if len(l.parts) > 0 {
+			waited = l.owedFor()
 		}
 		left := max(l.timeout, laneTimeout) - waited
 		earliest.Reset(min(left, laneTimeout)) // an answer may shorten the timeout
@@ -291,17 +292,11 @@ func (l *lane) awaitStall(ctx context.Context) {
 	}
 }
 
-// next waits for an unsent part, and returns nil if ctx ends first.
-func (l *lane) next(ctx context.Context) *freshetv1.PublishToGroupRequest {
+// Next implements leader.Caller.
+func (l *lane) Next() *freshetv1.PublishToGroupRequest {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	hasUnsent := func() bool {
-		if l.dropUnwanted() {
-			l.announce()
-		}
-		return l.sent < len(l.parts)
-	}
-	if !l.await(ctx, hasUnsent) {
+	if !l.findWanted() {
 		return nil
 	}
 	p := l.parts[l.sent]
@@ -320,11 +315,27 @@ func (l *lane) next(ctx context.Context) *freshetv1.PublishToGroupRequest {
 	if l.sent > 0 {
 		// If a change of leader lost that part, this one must not land and shut it out.
 		request.After = l.parts[l.sent-1].sequence
-	} else {
-		l.owedSince = time.Now()
 	}
 	l.sent++
+	p.inFlight = l.sent
+	l.sentBytes += len(p.rows.Values)
 	return request
+}
+
+// findWanted drops parts until the next is one to send, and reports whether there is one within the window.
+func (l *lane) findWanted() bool {
+	for l.maySend() {
+		switch p := l.parts[l.sent]; {
+		case p.whyUnwanted() != nil:
+			l.dropUnwanted()
+		case l.isHopeless(p):
+			l.remove(l.sent, nil, errNoTime)
+		default:
+			return true
+		}
+		l.announce()
+	}
+	return false
 }
 
 func (l *lane) stamp(p *part) *freshetv1.Stamp {
@@ -335,9 +346,9 @@ func (l *lane) stamp(p *part) *freshetv1.Stamp {
 	return stamp
 }
 
-// receive takes one answer, and gives it to the oldest part if it is that part's.
-func (l *lane) receive(stream leader.Call) error {
-	answer, err := stream.Recv()
+// Take implements leader.Caller. It gives an answer to the oldest part, if it is that part's.
+func (l *lane) Take(received leader.Answer) error {
+	answer, err := received.Published, received.Err
 	if status.Code(err) == codes.Unavailable {
 		l.unavailable.Store(new(status.Convert(err).Message()))
 	} else if err == nil {
@@ -348,40 +359,42 @@ func (l *lane) receive(stream leader.Call) error {
 	}
 	sequence := answer.GetSequence()
 	if err != nil {
-		l.hearExpiry(stream.Trailer())
+		l.hearExpiry(received.Trailer)
 		err = leader.RetryIfBroken(err)
 		if leader.Transient(err) {
 			return err
 		}
-		for _, text := range stream.Trailer().Get(leader.SequenceTrailer) {
+		for _, text := range received.Trailer.Get(leader.SequenceTrailer) {
 			sequence, _ = strconv.ParseUint(text, 10, 64)
 		}
 	}
 	unnamedRefusal := err != nil && sequence == 0
-	l.change(func() {
-		switch {
-		case l.sent == 0 && err != nil: // the stream itself was refused
-		case l.sent == 0, !unnamedRefusal && sequence != l.parts[0].sequence:
-			err = errOutOfStep
-		case status.Code(err) == codes.DataLoss:
-			// It was damaged on its way and goes again, unless our own copy is damaged too.
-			l.parts[0].lastCopyRefused()
-			if !batch.Intact(l.parts[0].rows) || !batch.StampIntact(l.stamp(l.parts[0])) {
-				l.remove(0, nil, errOwnCopyDamaged)
-			}
-			err = errRestart
-		case err != nil:
-			// The part has its refusal. The rest go on a new stream.
-			l.parts[0].lastCopyRefused()
-			l.remove(0, nil, publishError(err))
-			err = errRestart
-		default:
-			l.leaderClock.Hear(answer.Now)
-			l.roundTrip = leader.Now() - l.parts[0].sentAt
-			l.remove(0, answer, nil)
-			l.timeout, l.owedSince = 2*time.Since(l.owedSince), time.Now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.sent == 0 && err != nil: // the stream itself was refused
+	case l.sent == 0, !unnamedRefusal && sequence != l.parts[0].sequence:
+		err = errOutOfStep
+	case status.Code(err) == codes.DataLoss:
+		// It was damaged on its way and goes again, unless our own copy is damaged too.
+		l.parts[0].lastCopyRefused()
+		if !batch.Intact(l.parts[0].rows) || !batch.StampIntact(l.stamp(l.parts[0])) {
+			l.remove(0, nil, errOwnCopyDamaged)
 		}
-	})
+		err = errRestart
+	case err != nil:
+		// The part has its refusal. The rest go on a new stream.
+		l.parts[0].lastCopyRefused()
+		l.remove(0, nil, publishError(err))
+		err = errRestart
+	default:
+		l.leaderClock.Hear(answer.Now)
+		l.roundTrip = leader.Now() - l.parts[0].sentAt
+		l.pace = paceShownBy(l.parts[0], l.roundTrip)
+		l.remove(0, answer, nil)
+		l.timeout, l.owedSince = 2*l.owedFor(), leader.Now()
+		l.moveOn()
+	}
 	return err
 }
 
@@ -389,6 +402,6 @@ func (l *lane) receive(stream leader.Call) error {
 func (l *lane) hearExpiry(trailer metadata.MD) {
 	tooSlow := l.leaderClock.HearRefusal(trailer)
 	if tooSlow {
-		l.change(func() { l.timeout = max(l.timeout, 2*time.Since(l.owedSince)) })
+		l.change(func() { l.timeout = max(l.timeout, 2*l.owedFor()) })
 	}
 }

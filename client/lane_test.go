@@ -14,6 +14,14 @@ import (
 	"github.com/larkfeed/freshet/internal/network/leader"
 )
 
+// pushEmpty queues a batch of one part, which has no rows.
+func pushEmpty(ctx context.Context, l *lane) *part {
+	p, unsent := &part{ctx: ctx, rows: &freshetv1.Rows{}, batch: newSubmission(ctx, 1, []*lane{l})}, offers{}
+	l.push(p, &unsent)
+	unsent.flush()
+	return p
+}
+
 // As when a trainer's certificate is replaced by a reader's: no origin node will say who leads.
 func TestAPublishThatIsDeniedBeforeItFindsALeaderFails(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -28,8 +36,8 @@ func TestAPublishThatIsDeniedBeforeItFindsALeaderFails(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	l, p := &lane{changed: make(chan struct{})}, &part{ctx: ctx, rows: &freshetv1.Rows{}, done: make(chan struct{})}
-	l.push(p)
+	l := &lane{}
+	p := pushEmpty(ctx, l)
 	go l.run(ctx, leaders)
 	if _, err := p.wait(); status.Code(err) != codes.PermissionDenied {
 		t.Errorf("got %v", err)

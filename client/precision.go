@@ -94,8 +94,7 @@ func (p *Publisher) prepare(ctx context.Context, b Batch) (batch.Batch, Grid, er
 	if err != nil {
 		return batch.Batch{}, Grid{}, err
 	}
-	whole := batch.Batch{Table: table.id(), IDs: b.IDs, Values: b.Values, Deletes: b.Deletes, Importance: b.Importance, Bulk: b.Bulk, Paced: b.Paced, Rollback: b.Rollback}
-	used := p.origin.grid(b.Table)
+	whole, used := b.in(table), p.origin.grid(b.Table)
 	switch {
 	case len(b.Weights) > 0 && (len(b.Values) > 0 || b.RoundedTo != nil):
 		err = errors.New("weights: they take the place of Values and RoundedTo: leave those empty, or give no Weights")
@@ -113,6 +112,10 @@ func (p *Publisher) prepare(ctx context.Context, b Batch) (batch.Batch, Grid, er
 		return batch.Batch{}, Grid{}, fmt.Errorf("publish to %s: %w", b.Table, err)
 	}
 	return whole, used, nil
+}
+
+func (b Batch) in(table Table) batch.Batch {
+	return batch.Batch{Table: table.id(), IDs: b.IDs, Values: b.Values, Deletes: b.Deletes, Importance: b.Importance, Bulk: b.Bulk, Paced: b.Paced, Rollback: b.Rollback}
 }
 
 // grid believes the leader of group 0, and falls back on the description for a table that

@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/grid"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
 
@@ -104,8 +107,9 @@ func NewPublisher(ctx context.Context, origins []string, writer string, options 
 	}
 	life, stop := context.WithCancel(context.Background())
 	p := &Publisher{origin: origin, life: life, stop: stop, writer: writer}
+	allowance := semaphore.NewWeighted(overflowBytes)
 	for group := range origin.shape.Groups {
-		l := &lane{group: group, writer: writer, epoch: epoch, stampSum: batch.NewStamp(writer, epoch).Checksum, changed: make(chan struct{})}
+		l := &lane{group: group, writer: writer, epoch: epoch, stampSum: batch.NewStamp(writer, epoch).Checksum, allowance: allowance}
 		p.lanes = append(p.lanes, l)
 		p.active.Go(func() { l.run(life, origin.leaders) })
 	}
@@ -142,9 +146,9 @@ func (p *Publisher) Publish(ctx context.Context, b Batch) (versions []uint64, er
 }
 
 // Submit checks a batch, rounds a copy to the table's grid and queues it. After an
-// error nothing has been sent. It blocks while the queue is full, which is how an
-// overloaded origin slows a trainer. The same bytes are retried, even if the grid
-// changes, until they are acknowledged or ctx ends.
+// error nothing has been sent. Each origin node takes its rows at its own pace, and up to 64 MiB
+// wait for those that are slow. Beyond that it blocks, which is how an overloaded origin slows a trainer.
+// The same bytes are retried, even if the grid changes, until they are acknowledged or ctx ends.
 //
 // For a Bulk batch it also blocks until the regions have had room for every row, which may take
 // minutes. If that wait fails after some rows have been sent, the error is the receipt's.
@@ -156,30 +160,55 @@ func (p *Publisher) Submit(ctx context.Context, b Batch) (*Receipt, error) {
 }
 
 func (p *Publisher) submit(ctx context.Context, b Batch) (*Receipt, error) {
-	whole, used, err := p.prepare(ctx, b)
+	pieces, used, areIntact, err := p.cut(ctx, b)
 	if err != nil {
 		return nil, err
 	}
-	pieces := whole.Split(p.origin.shape, batch.PartRows(whole.Table))
-	receipt := &Receipt{rows: whole.Len(), bytes: len(whole.Values), grid: used, pieces: pieces}
-	for _, piece := range pieces {
-		rows := piece.ToRows(catalog.Recorded(b.Table))
+	receipt := &Receipt{rows: len(b.IDs) + len(b.Deletes), grid: used, pieces: pieces, parts: make([]*part, len(pieces))}
+	recorded := catalog.Recorded(b.Table)
+	for i, piece := range pieces {
+		rows := piece.ToRows(recorded)
 		if rows.Table != b.Table {
 			rows.NamesRelease = new(true)
 		}
-		receipt.parts = append(receipt.parts, &part{ctx: ctx, rows: rows, done: make(chan struct{})})
-		if !piece.Matches(whole) {
-			return nil, errOwnCopyDamaged
-		}
+		receipt.parts[i] = &part{ctx: ctx, rows: rows, number: i}
+		receipt.bytes += len(piece.Values)
 	}
-	if !whole.AsRounded() || b.sum != 0 && b.sum != b.checksum() {
+	if !areIntact() || b.sum != 0 && b.sum != b.checksum() {
 		return nil, errOwnCopyDamaged
 	}
-	p.origin.leaders.Expect(len(pieces))
+	submitted, unsent := newSubmission(ctx, len(pieces), p.lanes), make(offers, 0, len(pieces))
+	defer unsent.flush()
 	for i, piece := range pieces {
-		p.lanes[piece.Group].push(receipt.parts[i])
+		receipt.parts[i].batch = submitted
+		p.lanes[piece.Group].push(receipt.parts[i], &unsent)
 	}
 	return receipt, nil
+}
+
+// cut returns a batch's checked and rounded parts, and the grid that they are on.
+// Once the parts have their checksums, areIntact says whether those cover the right rows.
+func (p *Publisher) cut(ctx context.Context, b Batch) (pieces []batch.Part, used Grid, areIntact func() bool, err error) {
+	table, err := p.origin.table(ctx, b.Table)
+	if err != nil {
+		return nil, used, nil, err
+	}
+	shape, partRows := p.origin.shape, batch.PartRows(table.id())
+	if onlyWeights := len(b.Weights) > 0 && len(b.Values) == 0 && b.RoundedTo == nil; onlyWeights && table.Dimension > 0 {
+		whole, used := b.in(table), p.origin.grid(b.Table)
+		if pieces, err = whole.SplitWeights(b.Weights, grid.Grid(used), shape, partRows); err != nil {
+			return nil, used, nil, fmt.Errorf("publish to %s: %w", b.Table, err)
+		}
+		isDamaged := func(piece batch.Part) bool { return !piece.AsRounded() || !piece.HasIDsOf(whole) }
+		return pieces, used, func() bool { return !slices.ContainsFunc(pieces, isDamaged) }, nil
+	}
+	whole, used, err := p.prepare(ctx, b)
+	if err != nil {
+		return nil, used, nil, err
+	}
+	pieces = whole.Split(shape, partRows)
+	isDamaged := func(piece batch.Part) bool { return !piece.Matches(whole) }
+	return pieces, used, func() bool { return !slices.ContainsFunc(pieces, isDamaged) && whole.AsRounded() }, nil
 }
 
 func publishError(err error) error {

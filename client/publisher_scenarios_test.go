@@ -182,11 +182,10 @@ func publishThree(t *testing.T, addresses []string) (outcomes []any) {
 	defer leaders.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	l := &lane{writer: "trainer", epoch: 1, changed: make(chan struct{})}
+	l := &lane{writer: "trainer", epoch: 1}
 	var parts []*part
 	for range 3 {
-		p := &part{ctx: ctx, rows: &freshetv1.Rows{}, done: make(chan struct{})}
-		l.push(p)
+		p := pushEmpty(ctx, l)
 		parts = append(parts, p)
 	}
 	go l.run(ctx, leaders)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/larkfeed/freshet/internal/publishing/batch"
@@ -50,18 +51,52 @@ func (r *Receipt) Wait() (versions []uint64, err error) {
 	return versions, cmp.Or(err, r.cutShort)
 }
 
+// Acknowledged yields the batch's rows as the origin nodes acknowledge them, so that a caller need not wait for the slowest.
+// Each time it gives the places of some more rows, and the versions so far, both as in Wait. The loop must not keep or change either.
+// It leaves out the rows that fail, and ends when no more can come. Wait then has any error.
+func (r *Receipt) Acknowledged() iter.Seq2[[]int, []uint64] {
+	return func(yield func(places []int, versions []uint64) bool) {
+		versions, places := make([]uint64, r.rows), []int(nil)
+		// A Bulk batch may have been submitted bit by bit, and each submission numbers its own parts.
+		for first, seen := 0, 0; first < len(r.parts); {
+			submitted := r.parts[first].batch
+			finished := submitted.await(seen + 1)[seen:]
+			places = places[:0]
+			for _, number := range finished {
+				piece, answer := r.pieces[first+number], r.parts[first+number].answer
+				if answer != nil && piece.PlaceVersions(versions, answer) == nil {
+					places = append(places, piece.Rows...)
+				}
+			}
+			if len(places) > 0 && !yield(places, versions) {
+				return
+			}
+			if seen += len(finished); seen == submitted.parts || len(finished) == 0 {
+				first, seen = first+submitted.parts, 0
+			}
+		}
+	}
+}
+
 // Grid returns the grid to which the batch was rounded. It does not wait.
 func (r *Receipt) Grid() Grid { return r.grid }
 
 // Values returns a copy of the bytes that are being published, after any rounding:
 // a row for each of the batch's IDs, end to end. It does not wait.
-func (r *Receipt) Values() []byte {
-	values := make([]byte, r.bytes)
+func (r *Receipt) Values() []byte { return r.AppendValues(make([]byte, 0, r.bytes)) }
+
+// AppendValues appends what Values returns to dst.
+func (r *Receipt) AppendValues(dst []byte) []byte {
+	start := len(dst)
+	dst = slices.Grow(dst, r.bytes)[:start+r.bytes]
+	if r.cutShort != nil {
+		clear(dst[start:]) // some rows are in no part
+	}
 	for _, piece := range r.pieces {
 		for i := range piece.IDs {
 			value := piece.Value(i)
-			copy(values[piece.Rows[i]*len(value):], value)
+			copy(dst[start+piece.Rows[i]*len(value):], value)
 		}
 	}
-	return values
+	return dst
 }

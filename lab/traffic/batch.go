@@ -22,8 +22,12 @@ type batch struct {
 	content *Batch
 	// digests has those of the unjudged rows' values, once they have been rounded.
 	digests []record.Digest
-	// writes has those of all its rows, if the outbox has waits.
-	writes []write
+	// writes has those of all its rows, if the outbox has waits. Those of change i begin at firstWrite[i], which has one more entry.
+	writes     []write
+	firstWrite []int32
+	// isSettled says of each change whether it has been, and settled sums those up.
+	isSettled []bool
+	settled   settlement
 	// since is when the row that has waited longest was queued.
 	since time.Duration
 }
@@ -37,7 +41,8 @@ var (
 func newBatch(table string, weights int) *batch {
 	b, content := spareBatches.Get().(*batch), spareContents.Get().(*Batch)
 	*content = Batch{Table: table, Changes: content.Changes[:0], Weights: slices.Grow(content.Weights[:0], weights)}
-	*b = batch{table: table, content: content, judged: b.judged[:0], unjudged: b.unjudged[:0], digests: b.digests[:0], writes: b.writes[:0]}
+	*b = batch{table: table, content: content, judged: b.judged[:0], unjudged: b.unjudged[:0], digests: b.digests[:0], writes: b.writes[:0],
+		firstWrite: b.firstWrite[:0], isSettled: b.isSettled[:0]}
 	return b
 }
 
@@ -51,6 +56,19 @@ func (b *batch) row(change int) int {
 		return b.judged[change]
 	}
 	return b.unjudged[change-len(b.judged)]
+}
+
+func (b *batch) writesOf(change int) []write {
+	return b.writes[b.firstWrite[change]:b.firstWrite[change+1]]
+}
+
+func (b *batch) unsettled() (changes []int) {
+	for change, isSettled := range b.isSettled {
+		if !isSettled {
+			changes = append(changes, change)
+		}
+	}
+	return changes
 }
 
 // add puts a row's present weights in the content.

@@ -25,6 +25,9 @@ type Batch struct {
 	Waited time.Duration
 	// Bulk marks the first load of the model.
 	Bulk bool
+	// Acknowledged, unless nil, may be told of changes that have been acknowledged before the whole batch is.
+	// It is called in the publish's own goroutine, once at most for each change. versions is by change.
+	Acknowledged func(changes []int, versions []uint64)
 }
 
 // Rounded is what a Client made of a batch.
@@ -39,7 +42,8 @@ type Rounded struct {
 type Client interface {
 	// PublishWeights rounds a batch, calls rounded once, and waits for the batch to be published.
 	// It returns what [Publisher.Publish] does. If it fails without having called
-	// rounded, nothing was sent. The batch's memory is used again from the moment that rounded returns.
+	// rounded, nothing was sent. The memory of the batch, and that of
+	// the rounded values, is used again from the moment that rounded returns.
 	PublishWeights(ctx context.Context, b Batch, rounded func(Rounded)) ([]uint64, error)
 }
 

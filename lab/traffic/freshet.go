@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -52,15 +53,40 @@ func (p FreshetPublisher) PublishWeights(ctx context.Context, b Batch, rounded f
 		return nil, err
 	}
 
-	packed, values := receipt.Values(), make([][]byte, len(b.Changes))
+	spare := spareValues.Get().(*roundedValues)
+	spare.packed, spare.values = receipt.AppendValues(spare.packed[:0]), append(spare.values[:0], make([][]byte, len(b.Changes))...)
 	for j, i := range written {
-		width := len(packed) / len(written)
-		values[i] = packed[j*width:][:width]
+		width := len(spare.packed) / len(written)
+		spare.values[i] = spare.packed[j*width:][:width]
 	}
-	rounded(Rounded{Values: values, Step: receipt.Grid().Step, FinerShare: receipt.Grid().FinerShare})
+	rounded(Rounded{Values: spare.values, Step: receipt.Grid().Step, FinerShare: receipt.Grid().FinerShare})
+	spareValues.Put(spare)
 
+	if b.Acknowledged != nil {
+		reportEarly(receipt, append(written, deleted...), b.Acknowledged)
+	}
 	versions, err := receipt.Wait()
 	return inOrder(versions, written, deleted), err
+}
+
+type roundedValues struct {
+	packed []byte
+	values [][]byte
+}
+
+var spareValues = sync.Pool{New: func() any { return new(roundedValues) }}
+
+// reportEarly passes on each origin node's acknowledgement as it comes. changeAt has the change for each of Freshet's places.
+func reportEarly(receipt *client.Receipt, changeAt []int, acknowledged func(changes []int, versions []uint64)) {
+	changes, ordered := make([]int, 0, len(changeAt)), make([]uint64, len(changeAt))
+	for places, versions := range receipt.Acknowledged() {
+		changes = changes[:0]
+		for _, place := range places {
+			changes = append(changes, changeAt[place])
+			ordered[changeAt[place]] = versions[place]
+		}
+		acknowledged(changes, ordered)
+	}
 }
 
 // inOrder takes Freshet's versions, which are for the writes and then the deletes, back to the places that those had.

@@ -15,9 +15,10 @@ import (
 
 const (
 	// mostCalls and batchBytes limit what is in flight. The bytes are those of fp32 weights.
-	// Freshet's client has no more batches on their way. Others would wait inside it, time out there, and be sent twice.
-	mostCalls  = 32
-	batchBytes = 2 << 20
+	mostCalls = 32
+	// mostCallsInCrowd is for each trainer of a crowd, which has no timeouts. Its calls stay open while any one node is slow.
+	mostCallsInCrowd = 128
+	batchBytes       = 2 << 20
 	// publishTimeout and retryPause are real times.
 	publishTimeout = 10 * time.Second
 	retryPause     = 50 * time.Millisecond
@@ -143,7 +144,11 @@ func (o *outbox) oldestQueue() (oldest *queue) {
 func (o *outbox) dispatch(ctx context.Context) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for o.calls < mostCalls {
+	most := mostCalls
+	if o.waits != nil {
+		most = mostCallsInCrowd
+	}
+	for o.calls < most {
 		q := o.oldestQueue()
 		if q == nil {
 			return
@@ -174,9 +179,12 @@ func (o *outbox) takeBatch(q *queue) *batch {
 	}
 	if o.waits != nil {
 		for i := range count {
-			b.writes = o.waits.take(b.writes, o.place(b.row(i)), i)
+			b.firstWrite = append(b.firstWrite, int32(len(b.writes)))
+			b.writes = o.waits.take(b.writes, o.place(b.row(i)))
 		}
+		b.firstWrite = append(b.firstWrite, int32(len(b.writes)))
 	}
+	b.isSettled = append(b.isSettled, make([]bool, count)...)
 	q.entries = q.entries[count:]
 	b.content.Waited = t.real(now - b.since)
 	return b
@@ -185,6 +193,9 @@ func (o *outbox) takeBatch(q *queue) *batch {
 func (o *outbox) publish(ctx context.Context, b *batch) {
 	defer b.free()
 	b.addUnjudged(o.traffic.model)
+	if o.waits != nil {
+		b.content.Acknowledged = func(changes []int, versions []uint64) { o.settle(b, changes, versions, nil) }
+	}
 	call, cancel := o.callContext(ctx)
 	versions, err := o.client.PublishWeights(call, *b.content, func(rounded Rounded) {
 		o.traffic.checkRounding(b, rounded)
@@ -194,13 +205,11 @@ func (o *outbox) publish(ctx context.Context, b *batch) {
 	if len(versions) != b.size() {
 		versions = make([]uint64, b.size())
 	}
-	if o.waits != nil {
-		o.traffic.countWrites(b, versions, o.traffic.now())
-	}
 	o.settling.Lock()
 	o.traffic.record.SettleUnjudged(b.unjudged, versions[len(b.judged):], b.digests)
 	o.settling.Unlock()
-	settled := o.settle(b, versions, err)
+	o.settle(b, b.unsettled(), versions, err)
+	settled := b.settled
 	if settled.acknowledged < int64(b.size()) {
 		sleep(ctx, retryPause)
 	}
@@ -235,37 +244,46 @@ type settlement struct {
 	findings []record.Finding
 }
 
-// settle records the outcome of a publish.
-func (o *outbox) settle(b *batch, versions []uint64, failure error) (settled settlement) {
+// settle records the outcome of some of a batch's changes. versions is by change.
+func (o *outbox) settle(b *batch, changes []int, versions []uint64, failure error) {
 	t, now := o.traffic, o.traffic.now()
+	if o.waits != nil && len(changes) > 0 {
+		t.countWrites(b, changes, versions, now)
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for i := range b.size() {
+	for _, i := range changes {
+		b.isSettled[i] = true
 		row, superseded := b.row(i), false
 		if i < len(b.judged) {
-			settled.add(t, row, t.record.Settle(row, versions[i], now))
+			b.settled.add(t, row, t.record.Settle(row, versions[i], now))
 			superseded = o.states[o.place(row)] == held
 			o.states[o.place(row)] = idle
 		}
 		if versions[i] == 0 {
-			o.enqueue(row, b.since)
+			o.putBack(b, i)
 			continue
 		}
-		settled.acknowledged++
+		b.settled.acknowledged++
+		o.acknowledged++
 		if superseded {
 			o.enqueue(row, now)
 		}
 	}
-	for _, w := range b.writes {
-		if versions[w.change] == 0 {
-			o.waits.add(o.place(b.row(w.change)), w.due)
-		}
-	}
-	o.acknowledged += settled.acknowledged
 	if failure != nil {
 		o.failure = failure
 	}
-	return settled
+}
+
+// putBack queues a change that was not acknowledged. Its writes keep their due times.
+func (o *outbox) putBack(b *batch, change int) {
+	row := b.row(change)
+	o.enqueue(row, b.since)
+	if o.waits != nil {
+		for _, w := range b.writesOf(change) {
+			o.waits.add(o.place(row), w.due)
+		}
+	}
 }
 
 func (s *settlement) add(t *Traffic, row int, outcome record.Outcome) {

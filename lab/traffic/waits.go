@@ -19,11 +19,7 @@ type waits struct {
 const noWrite = -1
 
 // write is one that has left in a batch.
-type write struct {
-	// change is the index of its row in the batch.
-	change int
-	due    time.Duration
-}
+type write struct{ due time.Duration }
 
 func newWaits(rows int) *waits {
 	w := &waits{first: make([]time.Duration, rows), others: map[int][]time.Duration{}}
@@ -41,38 +37,44 @@ func (w *waits) add(place int, due time.Duration) {
 	}
 }
 
-// take removes the writes of a row, which is the given change of a batch, and appends them to that batch's.
-func (w *waits) take(writes []write, place, change int) []write {
+// take removes the writes of a row, and appends them to a batch's.
+func (w *waits) take(writes []write, place int) []write {
 	if w.first[place] == noWrite {
 		return writes
 	}
-	writes = append(writes, write{change, w.first[place]})
+	writes = append(writes, write{w.first[place]})
 	w.first[place] = noWrite
 	if len(w.others) > 0 {
 		for _, due := range w.others[place] {
-			writes = append(writes, write{change, due})
+			writes = append(writes, write{due})
 		}
 		delete(w.others, place)
 	}
 	return writes
 }
 
-// countWrites adds what was acknowledged of a batch to the flow of writes.
-func (t *Traffic) countWrites(b *batch, versions []uint64, done time.Duration) {
+// countWrites adds what was acknowledged of some of a batch's changes to the flow of writes.
+func (t *Traffic) countWrites(b *batch, changes []int, versions []uint64, done time.Duration) {
 	// Nearly all of a batch's writes are of one step, so the map is used once for each run of them.
 	byDue := map[time.Duration]int64{}
-	for rest := b.writes; len(rest) > 0; {
-		due, acknowledged := rest[0].due, int64(0)
-		for ; len(rest) > 0 && rest[0].due == due; rest = rest[1:] {
-			if versions[rest[0].change] != 0 {
-				acknowledged++
-			}
+	var due time.Duration
+	var run int64
+	for _, change := range changes {
+		if versions[change] == 0 {
+			continue
 		}
-		if acknowledged > 0 {
-			byDue[due] += acknowledged
+		for _, w := range b.writesOf(change) {
+			if w.due != due && run > 0 {
+				byDue[due] += run
+				run = 0
+			}
+			due, run = w.due, run+1
 		}
 	}
-	served, byGroup := t.countByGroup(b, versions)
+	if run > 0 {
+		byDue[due] += run
+	}
+	served, byGroup := t.countByGroup(b, changes, versions)
 	t.update(func(r *tally.Result) {
 		for due, count := range byDue {
 			r.Writes.Finish(t.real(due), t.real(done), count)
@@ -81,12 +83,12 @@ func (t *Traffic) countWrites(b *batch, versions []uint64, done time.Duration) {
 	})
 }
 
-// countByGroup counts a batch's acknowledged rows: all, and those of each Raft group if the run asks for that.
-func (t *Traffic) countByGroup(b *batch, versions []uint64) (all int64, byGroup []int64) {
+// countByGroup counts the acknowledged rows among some changes: all, and those of each Raft group if the run asks for that.
+func (t *Traffic) countByGroup(b *batch, changes []int, versions []uint64) (all int64, byGroup []int64) {
 	shape, seed := t.options.CountByGroup, t.tables[b.table].seed
 	byGroup = make([]int64, shape.Groups)
-	for i, version := range versions {
-		if version == 0 {
+	for _, i := range changes {
+		if versions[i] == 0 {
 			continue
 		}
 		all++

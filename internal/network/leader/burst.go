@@ -3,29 +3,19 @@ package leader
 import (
 	"sync"
 	"time"
-
-	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 )
 
-// A batch of 1,000 rows has a part of a few rows for each group, and a message costs a node as much as those rows.
-// So the small parts that go to one node share a message. Each part is sent by its group's own goroutine, and a burst says when the last has come.
+// A writer is opened in every group at once, by a goroutine for each. The openings for one node should share a message.
 
-const (
-	// messageBytes is where a message takes no further request.
-	messageBytes = 128 << 10
-	// longestBurst is how long a message waits for a part whose group is held up.
-	longestBurst = 2 * time.Millisecond
-)
+// longestBurst is how long a message waits for a request whose group is held up.
+const longestBurst = 2 * time.Millisecond
 
-// burst counts the requests that are about to be sent. A wrong count costs only time.
+// burst counts the requests that are about to be offered. A wrong count costs only time.
 type burst struct {
 	mu       sync.Mutex
 	expected int
 	over     chan struct{} // nil unless some are expected
 }
-
-// Expect says that so many requests are about to be sent, on any calls.
-func (f *Finder) Expect(requests int) { f.burst.add(requests) }
 
 func (b *burst) add(requests int) {
 	b.mu.Lock()
@@ -47,32 +37,16 @@ func (b *burst) state() (expected int, over <-chan struct{}) {
 	return b.expected, b.over
 }
 
-// gather adds to a request the small ones that follow it closely. If it meets a large one, it returns that for the next message.
-func (s *nodeStream) gather(message *freshetv1.PublishToGroupRequest) (large *freshetv1.PublishToGroupRequest) {
-	timeout := time.NewTimer(longestBurst)
-	defer timeout.Stop()
-	_, over := s.burst.state()
-	for bytes := roughSize(message); bytes < messageBytes && (over != nil || len(s.requests) > 0); {
-		select {
-		case request := <-s.requests:
-			if roughSize(request) >= messageBytes {
-				return request
-			}
-			message.More = append(message.More, request)
-			bytes += roughSize(request)
-		case <-over:
-			over = nil
-		case <-timeout.C:
-			missing, _ := s.burst.state()
-			s.burst.add(-missing)
-			over = nil
-		}
+// await returns once no request is expected. It soon gives up on those that are missing.
+func (b *burst) await() {
+	_, over := b.state()
+	if over == nil {
+		return
 	}
-	return nil
-}
-
-func roughSize(request *freshetv1.PublishToGroupRequest) int {
-	const overhead = 256
-	rows := request.Rows
-	return overhead + len(rows.GetValues()) + 8*len(rows.GetIds()) + 8*len(rows.GetDeletes())
+	select {
+	case <-over:
+	case <-time.After(longestBurst):
+		missing, _ := b.state()
+		b.add(-missing)
+	}
 }

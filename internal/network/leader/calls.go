@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -55,22 +54,21 @@ func (f *Finder) PublishIf(
 	request.PassOn = true
 	var acknowledgement *freshetv1.PublishToGroupResponse
 	err := f.DoPublish(ctx, int(request.Group), func(ctx context.Context, leader *grpc.ClientConn) error {
-		stream, err := f.Call(ctx, int(request.Group), leader)
-		if err != nil {
-			return RetryIfBroken(err)
-		}
 		if request.Rows != nil {
 			request.Expires, request.LifetimeMs = leaderClock.span(life)
 		}
 		if err := stillInTime(leaderClock.SurprisedAt()); err != nil {
 			return err
 		}
-		if err := stream.Send(request); err != nil && !errors.Is(err, io.EOF) { // after EOF, Recv has the cause
-			return err
-		}
-		received, err := stream.Recv()
+		one := &exchange{request: request}
+		call := f.Call(ctx, int(request.Group), leader, one)
+		call.Offer()
+		call.Flush()
+		f.burst.add(-1)
+		_ = call.Wait() // the answer has any error
+		received, err := one.answer.Published, one.answer.Err
 		if err != nil {
-			if tooSlow := leaderClock.HearRefusal(stream.Trailer()); tooSlow && life.Sent != nil && request.Expires.GetClock() == leaderClock.Before(0).Clock {
+			if tooSlow := leaderClock.HearRefusal(one.answer.Trailer); tooSlow && life.Sent != nil && request.Expires.GetClock() == leaderClock.Before(0).Clock {
 				return ErrLate
 			}
 			return RetryIfBroken(err)
@@ -101,7 +99,7 @@ func (f *Finder) OpenWriter(ctx context.Context, writer string, groups int) (epo
 	if err := f.awaitLeaders(ctx, groups); err != nil {
 		return 0, err
 	}
-	f.Expect(groups)
+	f.burst.add(groups)
 	stamp := batch.NewStamp(writer, epoch)
 	calls, ctx := errgroup.WithContext(ctx)
 	for group := range groups {

@@ -2,16 +2,11 @@ package leader
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io"
-	"strconv"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -20,31 +15,25 @@ import (
 // ErrStalled ends all the calls on a stream that [Finder.EndIfSilent] has given up.
 var ErrStalled = status.Error(codes.Unavailable, "the origin node has answered no publish for a long time")
 
-// queuedRequests may wait for a stream's sender.
-const queuedRequests = 16
+// messageBytes is the most that requests which share a message come to. A batch has a part
+// of a few rows for each group, and a message costs a node as much as those rows.
+const messageBytes = 512 << 10
 
-// Call is one PublishToGroup call. One goroutine may send while another receives.
-type Call interface {
-	// Send returns io.EOF once the call has ended, and Recv then has the cause.
-	Send(*freshetv1.PublishToGroupRequest) error
-	Recv() (*freshetv1.PublishToGroupResponse, error)
-	Trailer() metadata.MD
-}
-
-// Call begins a call on a connection from [Finder.DoPublish], which lasts until ctx ends.
+// Call begins a call on a connection from [Finder.DoPublish], which lasts until ctx ends. [Call.Wait] must follow.
 // All calls to a node share one stream, apart from those that it must pass on.
-func (f *Finder) Call(ctx context.Context, group int, node *grpc.ClientConn) (Call, error) {
+func (f *Finder) Call(ctx context.Context, group int, node *grpc.ClientConn, caller Caller) *Call {
 	f.mu.Lock()
-	since, hidden := f.hiddenSince[group]
-	if hidden && time.Since(since) >= detourAfter {
-		f.mu.Unlock()
-		return freshetv1.NewPublishServiceClient(node).PublishToGroup(ctx)
-	}
 	defer f.mu.Unlock()
+	if since, hidden := f.hiddenSince[group]; hidden && time.Since(since) >= detourAfter {
+		call := &Call{caller: caller}
+		call.ctx, call.cancel = context.WithCancel(ctx)
+		call.stream = newNodeStream(call.ctx, &f.burst)
+		go call.stream.runDetour(node, call)
+		return call
+	}
 	s := f.streams[node]
 	if s == nil {
-		s = &nodeStream{requests: make(chan *freshetv1.PublishToGroupRequest, queuedRequests), burst: &f.burst, calls: map[uint64]*sharedCall{}, heardAt: Now()}
-		s.ctx, s.end = context.WithCancelCause(f.ctx)
+		s = newNodeStream(f.ctx, &f.burst)
 		f.streams[node] = s
 		go func() {
 			err := s.run(node)
@@ -54,7 +43,7 @@ func (f *Finder) Call(ctx context.Context, group int, node *grpc.ClientConn) (Ca
 			s.end(err)
 		}()
 	}
-	return s.begin(ctx), nil
+	return s.begin(ctx, caller)
 }
 
 // EndIfSilent ends the stream to a node if no call has had an answer on it for some time.
@@ -81,17 +70,27 @@ func RetryIfBroken(err error) error {
 	return err
 }
 
-// nodeStream is the client's side of PublishToNode.
+// nodeStream is the client's side of PublishToNode. One goroutine sends for all its calls, and one receives.
+// A node that reads slowly holds up only that sender, and so only the rows of its own groups.
 type nodeStream struct {
-	ctx      context.Context
-	end      context.CancelCauseFunc
-	requests chan *freshetv1.PublishToGroupRequest
-	burst    *burst
+	ctx       context.Context
+	end       context.CancelCauseFunc
+	hasOffers chan struct{}
+	burst     *burst
 
-	mu       sync.Mutex
-	calls    map[uint64]*sharedCall
+	// mu is never held while a Caller runs.
+	mu    sync.Mutex
+	calls map[uint64]*Call
+	// offering is the queue of the calls that may have requests. Each gives one in its turn.
+	offering []*Call
 	lastCall uint64
 	heardAt  time.Duration
+}
+
+func newNodeStream(ctx context.Context, b *burst) *nodeStream {
+	s := &nodeStream{hasOffers: make(chan struct{}, 1), burst: b, calls: map[uint64]*Call{}, heardAt: Now()}
+	s.ctx, s.end = context.WithCancelCause(ctx)
+	return s
 }
 
 func (s *nodeStream) run(node *grpc.ClientConn) error {
@@ -99,126 +98,119 @@ func (s *nodeStream) run(node *grpc.ClientConn) error {
 	if err != nil {
 		return err
 	}
-	go func() {
-		for {
-			select {
-			case request := <-s.requests:
-				large := s.gather(request)
-				_ = stream.Send(request) // Recv has the cause
-				if large != nil {
-					_ = stream.Send(large)
-				}
-			case <-s.ctx.Done():
-				return
-			}
-		}
-	}()
+	go s.sendAll(stream.Send, messageBytes)
 	for {
 		response, err := stream.Recv()
 		if err != nil {
 			return err
 		}
-		s.deliver(response.Answers)
+		for _, answer := range response.Answers {
+			if call := s.hear(answer.Call); call != nil {
+				_ = call.take(answerIn(answer)) // Wait returns the error
+			}
+		}
 	}
 }
 
-func (s *nodeStream) deliver(answers []*freshetv1.CallAnswer) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.heardAt = Now()
-	for _, answer := range answers {
-		call := s.calls[answer.Call]
-		if call == nil {
-			continue // its caller has left
+// runDetour carries one call on a stream of PublishToGroup, which a node can pass on. That takes one request in a message.
+func (s *nodeStream) runDetour(node *grpc.ClientConn, call *Call) {
+	stream, err := freshetv1.NewPublishServiceClient(node).PublishToGroup(s.ctx)
+	if err != nil {
+		s.end(err)
+		return
+	}
+	go s.sendAll(stream.Send, 0)
+	for err == nil {
+		var answer Answer
+		if answer.Published, answer.Err = stream.Recv(); answer.Err != nil {
+			answer.Trailer = stream.Trailer()
 		}
-		call.answers = append(call.answers, answer)
+		err = call.take(answer)
+	}
+}
+
+func (s *nodeStream) sendAll(send func(*freshetv1.PublishToGroupRequest) error, mostBytes int) {
+	for {
 		select {
-		case call.hasAnswers <- struct{}{}:
-		default:
+		case <-s.hasOffers:
+			s.burst.await()
+			s.sendOffered(send, mostBytes)
+		case <-s.ctx.Done():
+			return
 		}
 	}
 }
 
-func (s *nodeStream) begin(ctx context.Context) *sharedCall {
+// sendOffered empties the queue, into as few messages as it can. It ignores errors, since the receiver learns their cause.
+func (s *nodeStream) sendOffered(send func(*freshetv1.PublishToGroupRequest) error, mostBytes int) {
+	var message *freshetv1.PublishToGroupRequest
+	bytes := 0
+	for call := s.dequeue(); call != nil; call = s.dequeue() {
+		request := call.next()
+		if request == nil {
+			continue
+		}
+		s.enqueue(call)
+		size := roughSize(request)
+		if message != nil && bytes+size <= mostBytes {
+			message.More, bytes = append(message.More, request), bytes+size
+			continue
+		}
+		if message != nil {
+			_ = send(message)
+		}
+		message, bytes = request, size
+	}
+	if message != nil {
+		_ = send(message)
+	}
+}
+
+func roughSize(request *freshetv1.PublishToGroupRequest) int {
+	const overhead = 256
+	rows := request.Rows
+	return overhead + len(rows.GetValues()) + 8*len(rows.GetIds()) + 8*len(rows.GetDeletes())
+}
+
+func (s *nodeStream) enqueue(call *Call) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.lastCall++
-	call := &sharedCall{stream: s, id: s.lastCall, ctx: ctx, hasAnswers: make(chan struct{}, 1)}
-	s.calls[call.id] = call
-	context.AfterFunc(ctx, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		delete(s.calls, call.id)
-	})
+	if !call.isOffering {
+		call.isOffering, s.offering = true, append(s.offering, call)
+	}
+}
+
+func (s *nodeStream) dequeue() *Call {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.offering) == 0 || s.ctx.Err() != nil {
+		return nil
+	}
+	call := s.offering[0]
+	call.isOffering, s.offering = false, s.offering[1:]
 	return call
 }
 
-// sharedCall is a Call on a nodeStream.
-type sharedCall struct {
-	stream     *nodeStream
-	id         uint64
-	ctx        context.Context
-	answers    []*freshetv1.CallAnswer // under the stream's lock
-	hasAnswers chan struct{}
-	trailer    metadata.MD
+// hear notes an answer, and returns its call, or nil if the caller has left.
+func (s *nodeStream) hear(id uint64) *Call {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.heardAt = Now()
+	return s.calls[id]
 }
 
-func (c *sharedCall) Send(request *freshetv1.PublishToGroupRequest) error {
-	numbered := &freshetv1.PublishToGroupRequest{
-		Call: c.id, Group: request.Group, Rows: request.Rows, Stamp: request.Stamp, After: request.After, PassOn: request.PassOn,
-		Expires: request.Expires, LifetimeMs: request.LifetimeMs,
-	}
-	select {
-	case c.stream.requests <- numbered:
-		c.stream.burst.add(-1)
-		return nil
-	case <-c.ctx.Done():
-	case <-c.stream.ctx.Done():
-	}
-	return io.EOF
+func (s *nodeStream) begin(ctx context.Context, caller Caller) *Call {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lastCall++
+	call := &Call{stream: s, id: s.lastCall, caller: caller}
+	call.ctx, call.cancel = context.WithCancel(ctx)
+	s.calls[call.id] = call
+	return call
 }
 
-func (c *sharedCall) Recv() (*freshetv1.PublishToGroupResponse, error) {
-	answer, err := c.next()
-	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
-		return nil, status.FromContextError(err).Err()
-	}
-	if err != nil {
-		return nil, err
-	}
-	if answer.Published != nil {
-		answer.Published.Checksum -= c.id
-		return answer.Published, nil
-	}
-	refusal := answer.Refusal
-	if refusal.GetCode() == uint32(codes.OK) {
-		return nil, status.Error(codes.Unavailable, "the origin's answer is empty")
-	}
-	c.trailer = metadata.Pairs(SequenceTrailer, strconv.FormatUint(refusal.Sequence, 10))
-	if refusal.Now != nil {
-		c.trailer.Set(ClockTrailer, fmt.Sprintf("%d %d", refusal.Now.Clock, refusal.Now.Milliseconds))
-	}
-	return nil, refusal.Err()
+func (s *nodeStream) forget(call *Call) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.calls, call.id)
 }
-
-func (c *sharedCall) next() (*freshetv1.CallAnswer, error) {
-	for {
-		c.stream.mu.Lock()
-		if len(c.answers) > 0 {
-			answer := c.answers[0]
-			c.answers = c.answers[1:]
-			c.stream.mu.Unlock()
-			return answer, nil
-		}
-		c.stream.mu.Unlock()
-		select {
-		case <-c.hasAnswers:
-		case <-c.ctx.Done():
-			return nil, c.ctx.Err()
-		case <-c.stream.ctx.Done():
-			return nil, context.Cause(c.stream.ctx)
-		}
-	}
-}
-
-func (c *sharedCall) Trailer() metadata.MD { return c.trailer }

@@ -15,7 +15,6 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/network/leader"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // slowStream takes some time to send each request that has rows.
@@ -50,11 +49,8 @@ func TestAPublishThatIsSlowerThanItsFirstExpiryGetsThrough(t *testing.T) {
 	}
 }
 
-// The path carries 20 publishes a second. Each of the callers' turns comes when its time is nearly up, so the path carries them in vain.
+// The path carries 20 publishes a second. In order of arrival, each caller's turn would come when its time was nearly up.
 func TestCallersThatTimeOutLeaveTheOthersHalfOfThePath(t *testing.T) {
-	if knownbug.StillFails(t, "publishes succeeded") {
-		return
-	}
 	_, address := startOrigin(t)
 	slow := func(ctx context.Context, d *grpc.StreamDesc, c *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
 		stream, err := open(ctx, d, c, method, options...)

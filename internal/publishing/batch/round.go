@@ -17,12 +17,19 @@ func (b Batch) WithWeights(weights []float32, g grid.Grid) (Batch, error) {
 		}
 		dimension = len(weights)
 	}
-	if want := len(b.IDs) * dimension; len(weights) != want {
-		return b, fmt.Errorf("weights: got %d for %d ids: send %d, as a row has %d", len(weights), len(b.IDs), want, dimension)
+	if err := b.checkWeightCount(weights, dimension); err != nil {
+		return b, err
 	}
 	return b.withValues(len(b.IDs)*format.Bytes(dimension), func(values []byte, i int) []byte {
 		return g.Pack(values, format, b.IDs[i], weights[i*dimension:(i+1)*dimension])
 	}), nil
+}
+
+func (b Batch) checkWeightCount(weights []float32, dimension int) error {
+	if want := len(b.IDs) * dimension; len(weights) != want {
+		return fmt.Errorf("weights: got %d for %d ids: send %d, as a row has %d", len(weights), len(b.IDs), want, dimension)
+	}
+	return nil
 }
 
 // Rounded returns b with its Values rounded to a grid. It leaves the bytes of b's own as they are.

@@ -31,13 +31,9 @@ func (b Batch) Group(i int, shape partition.Shape) int {
 
 // Split copies a checked batch into parts of at most maxRows rows.
 func (b Batch) Split(shape partition.Shape, maxRows int) []Part {
-	byGroup := make([][]int, shape.Groups)
-	for i := range b.Len() {
-		group := b.Group(i, shape)
-		byGroup[group] = append(byGroup[group], i)
-	}
+	byGroup := b.rowsByGroup(shape)
 	// Groups take turns, so that a caller that sends parts in order keeps all busy.
-	var parts []Part
+	parts := make([]Part, 0, min(shape.Groups, b.Len()))
 	for start, left := 0, b.Len(); left > 0; start += maxRows {
 		for group, rows := range byGroup {
 			if start < len(rows) {
@@ -50,6 +46,23 @@ func (b Batch) Split(shape partition.Shape, maxRows int) []Part {
 	return parts
 }
 
+// rowsByGroup returns the numbers of each group's rows, in order. They share one array.
+func (b Batch) rowsByGroup(shape partition.Shape) [][]int {
+	groups, counts := make([]uint32, b.Len()), make([]int, shape.Groups)
+	for i := range groups {
+		groups[i] = uint32(b.Group(i, shape))
+		counts[groups[i]]++
+	}
+	byGroup, rest := make([][]int, shape.Groups), make([]int, b.Len())
+	for group, count := range counts {
+		byGroup[group], rest = rest[:0:count], rest[count:]
+	}
+	for i, group := range groups {
+		byGroup[group] = append(byGroup[group], i)
+	}
+	return byGroup
+}
+
 func (b Batch) pick(rows []int) Batch {
 	picked := Batch{
 		Table:    b.Table,
@@ -57,7 +70,7 @@ func (b Batch) pick(rows []int) Batch {
 		Paced:    b.Paced,
 		Rollback: b.Rollback,
 		IDs:      make([]uint64, 0, len(rows)),
-		Values:   make([]byte, 0, len(rows)*b.Table.Width()),
+		Values:   make([]byte, 0, min(len(rows)*b.Table.Width(), len(b.Values))),
 	}
 	for _, i := range rows {
 		if i >= len(b.IDs) {

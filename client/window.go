@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/network/leader"
+)
+
+// What has been sent cannot be taken back, and it expires if it waits for long. So a lane keeps in flight only
+// what its group acknowledges in a short time, and the rest waits here, where it has no expiry yet. See journal/queues-for-each-node.md.
+
+const (
+	// laneSequences is below the 64 that the origin remembers, so a retry is always recognised.
+	laneSequences = 32
+	laneBytes     = 16 << 20
+	// leastWindow keeps a group busy while an answer is on its way.
+	leastWindow = 2
+	// longestFlight is for how long a window's parts should be in flight. It is far below laneTimeout, and above any usual round trip.
+	longestFlight = 2 * time.Second
+)
+
+// errNoTime is the error of a part that was given up just before its deadline, and never sent.
+var errNoTime = fmt.Errorf("the origin is too far behind to acknowledge the rows in time (`freshet status` may say why): %w", context.DeadlineExceeded)
+
+// pace is what a lane has learned from the last answer of its present leader. The zero value knows nothing.
+type pace struct {
+	window    int
+	roundTrip time.Duration
+}
+
+// paceShownBy takes a part that has just been acknowledged.
+func paceShownBy(p *part, roundTrip time.Duration) pace {
+	flight := longestFlight
+	if timeout := p.batch.timeout; timeout > 0 {
+		flight = min(flight, timeout/2)
+	}
+	window := (time.Duration(p.inFlight)*flight + roundTrip - 1) / max(roundTrip, 1)
+	return pace{window: int(min(max(window, leastWindow), laneSequences)), roundTrip: roundTrip}
+}
+
+// hasRoom reports whether a new part would be within the largest window.
+func (l *lane) hasRoom() bool { return l.isWithinLimits(len(l.parts), l.bytes, l.sequence+1) }
+
+// isWithinLimits reports whether a sequence may be sent while so many parts, of so many bytes, are unacknowledged ahead of it.
+func (l *lane) isWithinLimits(parts, bytes int, sequence uint64) bool {
+	return parts == 0 || bytes < laneBytes && sequence-l.parts[0].sequence < laneSequences
+}
+
+// maySend reports whether there is an unsent part within the present window.
+func (l *lane) maySend() bool {
+	isFull := l.pace.window > 0 && l.sent >= l.pace.window
+	return l.sent < len(l.parts) && !isFull && l.isWithinLimits(l.sent, l.sentBytes, l.parts[l.sent].sequence)
+}
+
+// The fates of a batch that has been held up.
+const (
+	undecided int32 = iota
+	chosen
+	passedOver
+)
+
+// isHopeless reports whether the next part should give its turn to later ones. In a queue that is longer than its callers'
+// timeouts, each turn would otherwise come when the time is nearly up, and no batch would succeed.
+// A batch needs all its groups, so the first lane in which it has been held up decides for the others.
+func (l *lane) isHopeless(p *part) bool {
+	b := p.batch
+	if b.timeout == 0 || p.isProbe || p.sentAt != 0 {
+		return false
+	}
+	left := b.deadline - leader.Now()
+	if isHeldUp := left < b.timeout*3/4; !isHeldUp {
+		return false
+	}
+	newest := l.parts[len(l.parts)-1].batch
+	fate := chosen
+	if hasSuccessor := newest.timeout == 0 || newest.deadline > b.deadline; hasSuccessor && left < l.pace.roundTrip*5/4 {
+		fate = passedOver
+	}
+	b.fate.CompareAndSwap(undecided, fate)
+	return b.fate.Load() == passedOver
+}
