@@ -402,6 +402,11 @@ func (l *lane) Take(received leader.Answer) error {
 func (l *lane) hearExpiry(trailer metadata.MD) {
 	tooSlow := l.leaderClock.HearRefusal(trailer)
 	if tooSlow {
-		l.change(func() { l.timeout = max(l.timeout, 2*l.owedFor()) })
+		l.change(func() {
+			l.timeout = max(l.timeout, 2*l.owedFor())
+			if l.sent > 0 {
+				l.pace = pace{window: leastWindow, roundTrip: leader.Now() - l.parts[0].sentAt}
+			}
+		})
 	}
 }

@@ -49,6 +49,12 @@ func (c *checkup) tick(now time.Duration, node *group.Node) {
 	sample := node.Sample(now)
 	sample.Publishers = c.publishers.len()
 	c.recorder.Add(now, sample)
+	if own, isUrgent := c.judge.Glance(now, sample, func() map[string]*fitness.Report { return node.FitnessOfOthers(now) }); own != nil {
+		node.SetFitness(own)
+		if isUrgent {
+			node.HurryFitness()
+		}
+	}
 	if !c.recorder.Due() {
 		return
 	}

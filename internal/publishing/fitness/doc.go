@@ -5,6 +5,7 @@
 //
 // Once a second each node measures its own [Vitals], with a [Recorder], and its [Judge] compares
 // them with those of the other nodes. It is sick when it has done much worse than they have for a while.
+// A node whose machine is slow does not wait for that, and sheds one group at a time.
 // A link that is full, slow or cut, or a site that is overloaded, is the same for all, and makes nobody sick.
 //
 // Each node judges only itself. So there is one verdict on it, which cannot be disputed back and forth,

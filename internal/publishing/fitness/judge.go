@@ -31,6 +31,8 @@ type Report struct {
 	Evidence string `json:",omitempty"`
 	// Yielding says that it leaves its groups to the others for a while, though it is not sick, to see whether they do better.
 	Yielding bool `json:",omitempty"`
+	// Shed lists the groups that it leaves to the others while it is healthy, because its machine is slow.
+	Shed []int `json:",omitempty"`
 	// Depositions counts the times that it has lately lost groups which it was not handing over.
 	Depositions int
 	// Stuck lists the relays that it feeds and may not be getting through to; see [RelaysToProbe].
@@ -81,6 +83,9 @@ type Judge struct {
 	frontiers   frontiers
 	slowPaths   slowPaths
 	slowness    slowness
+	shedding    shedding
+	// report is the latest.
+	report *Report
 	// loneWitnessFrom is when one relay's evidence will count again.
 	loneWitnessFrom time.Duration
 }
@@ -100,16 +105,14 @@ func NewJudge(target time.Duration, log *slog.Logger) *Judge {
 		symptomTimeout: symptomTimeout, log: log, symptoms: map[string]*symptom{publishers: fewPublishers},
 		frontiers: frontiers{target: target, symptomTimeout: symptomTimeout, recoveringUntil: map[string]time.Duration{}},
 		slowPaths: slowPaths{symptomTimeout: symptomTimeout, paths: map[string]*slowPath{}},
+		shedding:  shedding{backoff: health.Backoff{First: symptomTimeout, Longest: longestBackoff * symptomTimeout}},
 		backoff:   health.Backoff{First: firstBackoff * symptomTimeout, Longest: longestBackoff * symptomTimeout},
 	}
 }
 
 // Step takes the node's latest vitals, and the latest reports of the other nodes that are up. It returns the node's own report.
 func (j *Judge) Step(now time.Duration, own Vitals, others map[string]*Report) *Report {
-	var peers []*Report
-	for _, name := range slices.Sorted(maps.Keys(others)) {
-		peers = append(peers, others[name])
-	}
+	peers := inOrder(others)
 	pausedByOverload := own.Running < steady && isOverloaded(own, peers)
 	j.countDepositions(now, own.Deposed && !pausedByOverload)
 	j.observe(now, own, peers)
@@ -135,10 +138,19 @@ func (j *Judge) Step(now time.Duration, own Vitals, others map[string]*Report) *
 	case j.state == Healthy && inState >= j.backoff.First:
 		j.backoff.Reset()
 	}
-	return &Report{
-		State: j.state, Evidence: j.evidence, Yielding: j.slowPaths.yielding,
+	j.takeBack(now, own, peers)
+	j.report = &Report{
+		State: j.state, Evidence: j.evidence, Yielding: j.slowPaths.yielding, Shed: j.shedding.groups,
 		Depositions: len(j.depositions), Stuck: own.stuckRelays(), Vitals: own,
 	}
+	return j.report
+}
+
+func inOrder(reports map[string]*Report) (peers []*Report) {
+	for _, name := range slices.Sorted(maps.Keys(reports)) {
+		peers = append(peers, reports[name])
+	}
+	return peers
 }
 
 func (j *Judge) compareByYielding(now time.Duration, own Vitals, peers []*Report) (evidence string, found bool) {
@@ -177,6 +189,9 @@ func (j *Judge) observe(now time.Duration, own Vitals, peers []*Report) {
 	if standsIn(own, peers) {
 		findings["commit"] = absent
 	}
+	if isOnlyBusy(own, peers) {
+		findings["commit"], findings["follow"] = absent, absent
+	}
 	for region, found := range examineLinks(own, j.state, peers, j.loneWitnessWeight(now, peers)) {
 		if overloaded && found.severity > 0 && (own.Running < steady || !deliversFarLess(region, own, peers)) {
 			found = finding{severity: health.Absent / 4}
@@ -207,7 +222,8 @@ func (j *Judge) observe(now time.Duration, own Vitals, peers []*Report) {
 }
 
 func (j *Judge) examineSpeed(own Vitals, peers []*Report) finding {
-	if j.state == Sick && j.symptoms[slowMachine].Lasts() {
+	hasShedAll := len(j.shedding.groups) > 0 && own.Share == 0
+	if hasShedAll || j.state == Sick && j.symptoms[slowMachine].Lasts() {
 		return j.slowness.examineAgain(own, peers)
 	}
 	return j.slowness.examine(own, peers)

@@ -28,9 +28,35 @@ func isOverloaded(own Vitals, peers []*Report) bool {
 // standsIn reports whether a node leads more than some healthy one while another is sick. Its publishes may then
 // wait just because it has that one's work too, whatever it is short of. If it gave up in its turn, the next would get the work of three.
 func standsIn(own Vitals, peers []*Report) bool {
-	isSick := func(peer *Report) bool { return peer.State == Sick }
-	leadsLess := func(peer *Report) bool { return peer.State == Healthy && peer.Vitals.Share < own.Share }
+	isSick := func(peer *Report) bool { return peer.State == Sick || len(peer.Shed) > 0 }
+	leadsLess := func(peer *Report) bool { return !peer.carriesLess() && peer.Vitals.Share < own.Share }
 	return slices.ContainsFunc(peers, isSick) && slices.ContainsFunc(peers, leadsLess)
+}
+
+// A busy node does about as much as the others from asMuch of their work on, and more from clearlyMore.
+const (
+	asMuch      = 0.7
+	clearlyMore = 1.1
+)
+
+// isOnlyBusy reports whether a node's waits come from its load. It is short of CPU, and either gets through about as much
+// as others that are short of it too, or more than they do. However long its queue, no other would do better with its groups.
+func isOnlyBusy(own Vitals, peers []*Report) bool {
+	var others []Vitals
+	for _, peer := range peers {
+		if !peer.carriesLess() {
+			others = append(others, peer.Vitals)
+		}
+	}
+	if own.Slowdown == 0 || own.Pace.Led == 0 || len(others) == 0 {
+		return false
+	}
+	applied := func(v Vitals) float64 { return v.Pace.Load + v.Pace.Led }
+	enough := clearlyMore
+	if isOverloaded(own, peers) {
+		enough = asMuch
+	}
+	return applied(own) >= max(enough*median(others, applied), leastLoad)
 }
 
 // farLess is a part of what another node delivers that no shared shortage of CPU explains.

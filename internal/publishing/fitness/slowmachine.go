@@ -1,7 +1,7 @@
 package fitness
 
-// Every batch has rows for every group, and a trainer keeps only so many batches in flight. So one leader that cannot
-// keep up sets the pace of all trainers, and its publishes never wait long enough to look like a stall.
+// Every batch has rows for every group, and a trainer's queues are bounded. So one leader that cannot keep up delays its own
+// rows at first, and in the end all trainers. Its publishes never wait long enough to look like a stall.
 //
 // A queue alone does not show a slow machine. When all machines are equally busy, the trainers' batches gather at
 // whichever is last by a hair, and its groups would only overload the next. So there must be two signs:
@@ -21,6 +21,8 @@ type Work struct {
 	// Published counts the entries that it has committed and applied as leader. Publishing is the time that they took from their proposal.
 	Published  int64
 	Publishing time.Duration
+	// Led counts the bytes that it has applied as leader.
+	Led int64
 	// Followed counts the bytes that it has applied as a follower, and Following is the time for which it was applying them.
 	// That work is the same on every node, whether or not it leads other groups.
 	Followed  int64
@@ -31,8 +33,8 @@ type Work struct {
 type Pace struct {
 	// Publish is the mean time of an entry in the groups that it leads, or zero if there was none.
 	Publish time.Duration
-	// Load is the bytes a second that it applied as a follower.
-	Load float64
+	// Load is the bytes a second that it applied as a follower, and Led those as leader.
+	Load, Led float64
 	// Speed is those bytes over the time that they took. It is zero if the load was too light to tell.
 	Speed float64
 }
@@ -42,7 +44,7 @@ const leastLoad = 1 << 20
 
 func (w Work) paceSince(before Work, elapsed time.Duration) Pace {
 	bytes := float64(w.Followed - before.Followed)
-	pace := Pace{Load: bytes / elapsed.Seconds()}
+	pace := Pace{Load: bytes / elapsed.Seconds(), Led: float64(w.Led-before.Led) / elapsed.Seconds()}
 	if entries := w.Published - before.Published; entries > 0 {
 		pace.Publish = (w.Publishing - before.Publishing) / time.Duration(entries)
 	}
@@ -120,7 +122,7 @@ func (s *slowness) examineAgain(own Vitals, peers []*Report) finding {
 func manyAreUnwell(peers []*Report) bool {
 	unwell := 0
 	for _, peer := range peers {
-		if peer.State != Healthy {
+		if peer.carriesLess() {
 			unwell++
 		}
 	}
@@ -131,7 +133,7 @@ func manyAreUnwell(peers []*Report) bool {
 func usualVitals(peers []*Report) (usual Vitals, known bool) {
 	var leaders []Vitals
 	for _, peer := range peers {
-		if v := peer.Vitals; peer.State == Healthy && v.Share > 0 && v.Pace.Speed > 0 {
+		if v := peer.Vitals; !peer.carriesLess() && v.Share > 0 && v.Pace.Speed > 0 {
 			leaders = append(leaders, v)
 		}
 	}

@@ -78,6 +78,8 @@ type Sample struct {
 	// Groups lists those that it leads, and has had time to start feeding. Share is their part of all groups.
 	Groups []int
 	Share  float64
+	// LedShare also counts those that it has only just begun to lead.
+	LedShare float64
 }
 
 const (

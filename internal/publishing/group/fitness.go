@@ -23,6 +23,15 @@ const (
 // SetFitness sets the node's judgement of itself. The report must not be changed afterwards.
 func (n *Node) SetFitness(report *fitness.Report) { n.fitness = report }
 
+// HurryFitness has the next tick tell the other nodes of the report, and so also find a successor for a group that has been shed.
+func (n *Node) HurryFitness() {
+	for _, g := range n.groups {
+		if g.member != nil {
+			g.askAt = 0
+		}
+	}
+}
+
 // FitnessOfOthers returns, by name, what the nodes that share a group with this one have lately said of themselves.
 func (n *Node) FitnessOfOthers(now time.Duration) map[string]*fitness.Report {
 	reports := map[string]*fitness.Report{}
@@ -55,7 +64,7 @@ func (g *group) unfit() bool {
 	if g.node.fitness == nil {
 		return false
 	}
-	if g.node.fitness.Yielding {
+	if g.node.fitness.Yielding || slices.Contains(g.node.fitness.Shed, g.number) {
 		return true
 	}
 	switch g.node.fitness.State {
@@ -147,6 +156,8 @@ func (t *timedApply) addTo(work *fitness.Work, now time.Duration) {
 	if t.asFollower {
 		work.Followed += t.bytes
 		work.Following += t.took
+	} else {
+		work.Led += t.bytes
 	}
 }
 
@@ -162,6 +173,7 @@ func (n *Node) Sample(now time.Duration) fitness.Sample {
 		case m == nil || m.phase != running || m.admission == silent:
 		case m.leadership != nil:
 			sample.Commit = max(sample.Commit, m.leadership.commitWait(now))
+			sample.LedShare += 1 / float64(len(n.groups))
 			if now-m.leadership.began > rampUp {
 				sample.Groups = append(sample.Groups, g.number)
 				sample.Share += 1 / float64(len(n.groups))

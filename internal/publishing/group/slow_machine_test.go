@@ -1,6 +1,8 @@
 package group_test
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -98,4 +100,27 @@ type countedLog struct {
 func (c countedLog) ReadAt(buffer []byte, offset int64) (int, error) {
 	*c.reads++
 	return c.File.ReadAt(buffer, offset)
+}
+
+func TestANodeHandsOverOnlyTheGroupThatItHasShedAndGetsItBack(t *testing.T) {
+	script(t, 3, 6, func(w *world) {
+		first := w.machines[0]
+		leadsExactly := func(groups ...int) func() string {
+			return func() string {
+				if led := first.sample().Groups; !slices.Equal(led, groups) {
+					return fmt.Sprintf("it leads %v, and not %v", led, groups)
+				}
+				return ""
+			}
+		}
+		w.await(10*time.Second, leadsExactly(0, 3))
+		w.run(3 * time.Second)
+		first.process.node.SetFitness(&fitness.Report{Shed: []int{3}})
+		first.process.node.HurryFitness()
+		w.await(2*time.Second, leadsExactly(0))
+		w.run(5 * time.Second)
+		w.await(time.Millisecond, leadsExactly(0))
+		first.declare(fitness.Healthy)
+		w.await(10*time.Second, leadsExactly(0, 3))
+	})
 }

@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/network/leader"
+)
+
+func TestAWindowHoldsWhatItsGroupAcknowledgesInTime(t *testing.T) {
+	for _, c := range []struct {
+		inFlight           int
+		roundTrip, timeout time.Duration
+		want               int
+	}{
+		{1, 5 * time.Millisecond, 0, laneSequences},
+		{2, time.Second, 0, 4},
+		{32, 8 * time.Second, 0, 8},
+		{2, time.Minute, 0, leastWindow},
+		{10, time.Second, time.Second, 5},
+		{10, 4 * time.Second, time.Hour, 5},
+	} {
+		if got := paceShownBy(&part{inFlight: c.inFlight, batch: &submission{timeout: c.timeout}}, c.roundTrip).window; got != c.want {
+			t.Errorf("%+v gives a window of %d", c, got)
+		}
+	}
+}
+
+func TestALaneSendsNoMoreThanItsWindow(t *testing.T) {
+	for known, want := range map[int]int{0: laneSequences, 3: 3} {
+		l := &lane{leaderClock: &leader.Clock{}, allowance: semaphore.NewWeighted(overflowBytes), pace: pace{window: known}}
+		for range 100 {
+			pushEmpty(t.Context(), l)
+		}
+		for l.Next() != nil {
+		}
+		if l.sent != want {
+			t.Errorf("it sent %d parts, want %d", l.sent, want)
+		}
+	}
+}
+
+// Three batches have 1, 2 and 3 hours left of 10. One group takes 90 minutes to answer, and the other 30.
+func TestLanesAgreeOnWhichBatchesToPassOver(t *testing.T) {
+	for first, wantSent := range []uint64{2, 1} {
+		lanes := []*lane{
+			{leaderClock: &leader.Clock{}, pace: pace{roundTrip: 90 * time.Minute}},
+			{leaderClock: &leader.Clock{}, pace: pace{roundTrip: 30 * time.Minute}},
+		}
+		var oldest []*part
+		for hours := range time.Duration(3) {
+			b := newSubmission(t.Context(), len(lanes), lanes)
+			b.timeout, b.deadline = 10*time.Hour, leader.Now()+(hours+1)*time.Hour
+			for number, l := range lanes {
+				p := &part{ctx: t.Context(), rows: &freshetv1.Rows{}, batch: b, number: number}
+				if l.push(p, &offers{}); hours == 0 {
+					oldest = append(oldest, p)
+				}
+			}
+		}
+		for _, l := range []*lane{lanes[first], lanes[1-first]} {
+			if sent := l.Next().Stamp.Sequence; sent != wantSent {
+				t.Errorf("with lane %d deciding, one began with batch %d", first, sent)
+			}
+		}
+		for _, p := range oldest {
+			if errors.Is(p.err, context.DeadlineExceeded) != (wantSent == 2) {
+				t.Errorf("with lane %d deciding, the oldest batch has the error %v", first, p.err)
+			}
+		}
+	}
+}

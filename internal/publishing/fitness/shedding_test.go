@@ -1,0 +1,166 @@
+package fitness_test
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/health"
+	"github.com/larkfeed/freshet/internal/publishing/fitness"
+)
+
+// shedder is a node with four groups of its own, among three peers. Its recorder and judge are real.
+// Its publishes queue while it leads more groups than it has room for, and a group that it sheds moves at once.
+type shedder struct {
+	now      time.Duration
+	judge    *fitness.Judge
+	recorder fitness.Recorder
+	report   *fitness.Report
+	work     fitness.Work
+
+	// speed and load are 1 for a usual machine.
+	speed, load float64
+	room        int
+	queued      time.Duration
+	slowdown    health.Slowdown
+	peer        fitness.Vitals
+	// shedAt and returnedAt have the time of each move, and wasSick says that there has been a verdict.
+	shedAt, returnedAt []time.Duration
+	wasSick            bool
+}
+
+const (
+	usualLoad, usualSpeed = 50e6, 200e6
+	ownGroups, allGroups  = 4, 16
+)
+
+func newShedder() *shedder {
+	s := &shedder{
+		judge: fitness.NewJudge(target, slog.New(slog.DiscardHandler)), report: &fitness.Report{}, speed: 1, load: 1, room: ownGroups, queued: 700 * time.Millisecond,
+		peer: fitness.Vitals{
+			Running: 1, InTouch: true, Share: float64(ownGroups) / allGroups, Commit: 20 * time.Millisecond,
+			Pace: fitness.Pace{Publish: 20 * time.Millisecond, Load: usualLoad, Led: usualLoad / 2, Speed: usualSpeed},
+		},
+	}
+	s.run(time.Minute)
+	return s
+}
+
+func (s *shedder) led() []int {
+	return slices.DeleteFunc([]int{0, 4, 8, 12}, func(group int) bool { return s.report.State == sick || slices.Contains(s.report.Shed, group) })
+}
+
+func (s *shedder) peers() map[string]*fitness.Report {
+	return map[string]*fitness.Report{"a": {Vitals: s.peer}, "b": {Vitals: s.peer}, "c": {Vitals: s.peer}}
+}
+
+func (s *shedder) run(span time.Duration) {
+	const tick = 50 * time.Millisecond
+	for end := s.now + span; s.now < end; {
+		s.now += tick
+		led, wait, bytes := s.led(), 20*time.Millisecond, s.load*usualLoad*tick.Seconds()
+		if len(led) > s.room {
+			wait = s.queued
+		}
+		s.work.Followed += int64(bytes)
+		s.work.Following += time.Duration(bytes / (s.speed * usualSpeed) * 1e9)
+		s.work.Led += int64(bytes/2) * int64(len(led)) / ownGroups
+		s.work.Published += int64(len(led))
+		s.work.Publishing += time.Duration(len(led)) * wait
+		share := float64(len(led)) / allGroups
+		sample := fitness.Sample{InTouch: true, Commit: wait, Groups: led, Share: share, LedShare: share, Work: s.work}
+		s.recorder.Add(s.now, sample)
+		if report, _ := s.judge.Glance(s.now, sample, s.peers); report != nil {
+			s.adopt(report)
+		}
+		if s.recorder.Due() {
+			vitals := s.recorder.Take(nil, nil, 0)
+			vitals.Slowdown = s.slowdown
+			s.adopt(s.judge.Step(s.now, vitals, s.peers()))
+		}
+	}
+}
+
+func (s *shedder) adopt(report *fitness.Report) {
+	for range len(report.Shed) - len(s.report.Shed) {
+		s.shedAt = append(s.shedAt, s.now)
+	}
+	for range len(s.report.Shed) - len(report.Shed) {
+		s.returnedAt = append(s.returnedAt, s.now)
+	}
+	s.report, s.wasSick = report, s.wasSick || report.State == sick
+}
+
+func TestASlowNodeShedsOnlyTheGroupsThatItMustAndGetsThemBack(t *testing.T) {
+	s := newShedder()
+	s.speed, s.room = 0.5, 2
+	began := s.now
+	s.run(10 * time.Minute)
+	if !slices.Equal(s.led(), []int{0, 4}) || len(s.shedAt) != 2 || s.wasSick {
+		t.Fatalf("it leads %v after shedding at %v; sick: %t", s.led(), s.shedAt, s.wasSick)
+	}
+	if s.shedAt[0] == s.shedAt[1] || s.shedAt[1]-began > 1500*time.Millisecond {
+		t.Errorf("it slowed down at %v, and shed at %v", began, s.shedAt)
+	}
+	s.speed, s.room = 1, ownGroups
+	s.run(symptomTimeout + 10*time.Second)
+	if len(s.led()) != ownGroups || len(s.returnedAt) != 2 || s.returnedAt[1]-s.returnedAt[0] < 2*time.Second {
+		t.Errorf("it leads %v, after groups came back at %v", s.led(), s.returnedAt)
+	}
+}
+
+func TestANodeThatStaysSlowWithNoGroupsIsSick(t *testing.T) {
+	s := newShedder()
+	s.speed, s.room = 0.2, 0
+	s.run(symptomTimeout + 6*time.Second)
+	if len(s.shedAt) != ownGroups || s.report.State != sick {
+		t.Errorf("it shed at %v, and says %+v", s.shedAt, s.report)
+	}
+}
+
+func TestAGroupThatIsOneTooManyComesBackEverLessOften(t *testing.T) {
+	s := newShedder()
+	s.room = ownGroups - 1
+	for range 3600 * 4 {
+		if s.speed = 1; len(s.led()) > s.room { // it looks quick without that group
+			s.speed = 0.5
+		}
+		s.run(time.Second / 4)
+	}
+	if len(s.returnedAt) < 2 || len(s.returnedAt) > 10 || s.wasSick {
+		t.Errorf("in an hour the group came back at %v; sick: %t", s.returnedAt, s.wasSick)
+	}
+}
+
+func TestANodeThatIsOnlyBusyKeepsItsGroupsAndIsNeverSick(t *testing.T) {
+	for name, load := range map[string]func(*shedder){
+		"all are short of CPU, and the queue gathers here": func(s *shedder) { s.slowdown, s.peer.Slowdown, s.load = 2, 2, 0.9 },
+		"its groups have most rows":                        func(s *shedder) { s.slowdown, s.load = 2, 1.2 },
+		"a burst slows all alike": func(s *shedder) {
+			s.speed = 0.4
+			s.run(400 * time.Millisecond) // the peers' news is on its way
+			s.peer.Pace.Publish, s.peer.Commit = s.queued, s.queued
+			s.peer.Pace.Speed *= s.speed
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newShedder()
+			s.room, s.queued = 0, 8*time.Second
+			load(s)
+			s.run(time.Hour)
+			if len(s.shedAt) > 0 || s.wasSick {
+				t.Errorf("it shed at %v, and says %+v", s.shedAt, s.report)
+			}
+		})
+	}
+}
+
+func TestABusyNodeThatGetsThroughLittleIsStillSick(t *testing.T) {
+	s := newShedder()
+	s.room, s.queued, s.slowdown, s.peer.Slowdown, s.load = 0, 8*time.Second, 2, 2, 0.3
+	s.run(2 * symptomTimeout)
+	if !s.wasSick {
+		t.Errorf("it says %+v", s.report)
+	}
+}
