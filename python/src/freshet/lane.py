@@ -14,6 +14,7 @@ from collections.abc import Callable
 
 import grpc
 
+from freshet import window
 from freshet.answers import acknowledgement_intact
 from freshet.backoff import Backoff
 from freshet.batch import set_sequence, stamp_intact
@@ -24,9 +25,6 @@ from freshet.node_stream import Call
 from freshet.packed_rows import PackedRows, Piece
 from freshet.v1.publish_pb2 import ClockReading, PublishToGroupRequest, PublishToGroupResponse, Stamp
 
-#: Below the 64 that the origin remembers, so a retry is always recognised.
-_SEQUENCES = 32
-_BYTES = 16 << 20
 #: How long a stream may owe an answer before its parts go again on a new one. An answer can be lost on a connection
 #: that lives on. The wait doubles each time that it runs out, so a large part on a slow path gets through in the end.
 _STALL_TIMEOUT = 10.0
@@ -75,6 +73,12 @@ class Answer:
             raise self.overdue()
         return outcome if isinstance(outcome, Exception) else None
 
+    def is_acknowledged(self) -> bool:
+        return isinstance(self._outcome, PublishToGroupResponse)
+
+    def has_outcome(self, timeout: float | None) -> bool:
+        return self._await_outcome(timeout) is not None
+
     def wait(self, timeout: float | None) -> PublishToGroupResponse | Exception | None:
         """Takes as long as result, but raises nothing of its own. So whatever it raises is an interrupt."""
         outcome = self._await_outcome(timeout)
@@ -96,7 +100,12 @@ class Part:
     """One request, which is retried until it has an answer or its deadline passes."""
 
     def __init__(
-        self, stamp: Stamp | None, rows: PackedRows | None, deadline: float, withdrawn: threading.Event | None = None
+        self,
+        stamp: Stamp | None,
+        rows: PackedRows | None,
+        deadline: float,
+        withdrawn: threading.Event | None = None,
+        turn: window.Turn | None = None,
     ) -> None:
         """Without rows it opens the writer, and without a stamp either it only takes a version."""
         self.stamp: Stamp | None = None
@@ -107,7 +116,12 @@ class Part:
         self.size = rows.size if rows else 0
         self.deadline = deadline
         self.withdrawn = withdrawn
+        self.turn = turn or window.Turn(deadline)
         self.sequence = 0
+        #: What all the lane's parts before it took in memory.
+        self.offset = 0
+        #: How many parts were in flight once its newest copy had been sent.
+        self.in_flight = 0
         #: Whether it has ever been on a stream. Some node may then still have it, even if that stream has ended.
         self.was_sent = False
         #: By when every copy that was sent has expired.
@@ -137,6 +151,7 @@ class _Cancellation(Part):
         assert part.rows
         super().__init__(part.stamp, PackedRows.of(part.rows.table), math.inf, part.withdrawn)
         self.sequence, self.was_sent, self.expired_at = part.sequence, True, part.expired_at
+        self.offset = part.offset
 
     def unwanted(self) -> None:
         return None
@@ -149,7 +164,9 @@ def seconds_until(deadline: float) -> float | None:
 class Lane:
     """It is a node_stream.Caller, and is safe for concurrent use. A Router gives it one call after another."""
 
-    def __init__(self, group: int, wake_router: Callable[[], None]) -> None:
+    def __init__(self, group: int, wake_router: Callable[[], None], overflow: Callable[[], int] | None = None) -> None:
+        """overflow adds up that of all the publisher's lanes."""
+        self._overflow_of_all = overflow or self.overflow
         self.group = group
         self._wake_router = wake_router
         self._changed = Condition()  # guards what follows
@@ -161,6 +178,9 @@ class Lane:
         self._backoff = Backoff()
         self._retry_at = -math.inf  # when the next call may begin
         self._sequence = 0  # the last one given out
+        self._offset = 0  # that of the next part
+        self._pace = window.Pace()
+        self._paced_by: object = None  # the node
         self._stall_timeout = _STALL_TIMEOUT
         self._owed_since = math.inf  # when the call began to owe its next answer
         self._reading, self._read_at = ClockReading(), time.monotonic()  # the leader's clock, and when that came
@@ -172,11 +192,11 @@ class Lane:
         #: Why the origin was last unavailable, unless it has acknowledged a part since.
         self.unavailable: str | None = None
 
-    def push(self, part: Part) -> None:
-        """Queues a part once there is room, or else fails it."""
+    def push(self, part: Part, *, may_overflow: bool = False) -> None:
+        """Queues a part once there is room, or else fails it. It may wait behind a full window only if it says so."""
         part.answer.lane = self
         with self._changed:
-            while not self._closed and not self._make_room() and not part.unwanted():
+            while not self._closed and not self._make_room(part, may_overflow) and not part.unwanted():
                 expiries = [other.deadline for other in self._parts if other.deadline > time.monotonic()]
                 self._changed.wait(seconds_until(min([part.deadline, *expiries])))
             if self._closed:
@@ -189,6 +209,10 @@ class Lane:
                     self._sequence += 1
                     part.sequence = self._sequence
                     set_sequence(part.stamp, part.sequence)
+                if part.rows and not self._fits_in_window():
+                    part.rows = part.rows.detached()
+                part.offset = self._offset
+                self._offset += part.size + window.PART_OVERHEAD
                 self._parts.append(part)
                 self._offer_parts()
 
@@ -198,7 +222,8 @@ class Lane:
             return
         if self.call:
             self._owed_since = min(self._owed_since, time.monotonic())
-            self.call.wake()
+            if self._may_send():
+                self.call.wake()
         else:
             self._wake_router()
 
@@ -245,25 +270,64 @@ class Lane:
                 self._given_up.append(self._parts.pop())
                 self._given_up[-1].answer.set_exception(FreshetError("the publisher is closed"))
 
-    def _make_room(self) -> bool:
+    def overflow(self) -> int:
+        """What it holds, if that is more than a window. It takes no lock, since other lanes ask under theirs."""
+        for first in self._parts[:1]:
+            held = self._offset - first.offset
+            if held > window.BYTES or self._sequence - first.sequence >= window.SEQUENCES:
+                return held
+        return 0
+
+    def _make_room(self, part: Part, may_overflow: bool) -> bool:
+        if self._fits_in_window() or (may_overflow and self._overflow_of_all() + part.size < window.OVERFLOW_BYTES):
+            return True
         self._drop_expired()
-        return not self._parts or (
-            sum(part.size for part in self._parts) < _BYTES
-            and self._sequence - self._parts[0].sequence + 1 < _SEQUENCES
-        )
+        return self._fits_in_window()
+
+    def _fits_in_window(self) -> bool:
+        return not self._parts or self._is_within_limits(self._offset, self._sequence + 1)
+
+    def _is_within_limits(self, offset: int, sequence: int) -> bool:
+        first = self._parts[0]
+        return offset - first.offset < window.BYTES and sequence - first.sequence < window.SEQUENCES
+
+    def _may_send(self) -> bool:
+        if self._sent >= min(len(self._parts), self._pace.window):
+            return False
+        part = self._parts[self._sent]
+        return self._is_within_limits(part.offset, part.sequence)
 
     def _drop_expired(self) -> None:
         """Those on the stream stay, because their answers are still to come."""
-        for part in self._parts[self._sent :]:
-            if reason := part.unwanted():
-                at = self._parts.index(part)
-                self._parts[at : at + 1] = [_Cancellation(part)] if part.was_sent and part.withdrawn else []
-                if part.withdrawn:  # settle waits for its cancellation
-                    part.answer.set_exception(reason)
-                else:
-                    self._fail(part, reason)
+        for at in reversed(range(self._sent, len(self._parts))):
+            if reason := self._parts[at].unwanted():
+                self._drop(at, reason)
+
+    def _drop(self, at: int, reason: Exception) -> None:
+        part = self._parts[at]
+        self._parts[at : at + 1] = [_Cancellation(part)] if part.was_sent and part.withdrawn else []
+        if part.withdrawn:  # settle waits for its cancellation
+            part.answer.set_exception(reason)
+        else:
+            self._fail(part, reason)
         if not self._parts:
             self._owed_since = math.inf
+
+    def _find_wanted(self) -> bool:
+        """Drops parts until the next is one to send, and reports whether there is one within the window."""
+        while self._may_send():
+            part = self._parts[self._sent]
+            reason = part.unwanted() or (part.answer.overdue() if self._is_hopeless(part) else None)
+            if not reason:
+                return True
+            self._drop(self._sent, reason)
+            self._changed.notify_all()
+        return False
+
+    def _is_hopeless(self, part: Part) -> bool:
+        has_successor = self._parts[-1].deadline > part.deadline
+        left = part.deadline - time.monotonic()
+        return not part.was_sent and part.turn.is_passed_over(left, self._pace, has_successor=has_successor)
 
     def _fail(self, part: Part, error: Exception) -> None:
         self._failed_expired_at = max(self._failed_expired_at, part.expired_at)
@@ -278,6 +342,8 @@ class Lane:
         """The call gets all unacknowledged parts, and then new ones, until something fails."""
         with self._changed:
             self.call = call
+            if call.stream.node is not self._paced_by:
+                self._paced_by, self._pace = call.stream.node, window.Pace()
             self._offer_parts()
 
     def check_progress(self, call: Call) -> None:
@@ -328,8 +394,7 @@ class Lane:
         with self._changed:
             if call is not self.call or not self._sending:
                 return None
-            self._drop_expired()
-            if self._sent == len(self._parts):
+            if not self._find_wanted():
                 return None
             part = self._parts[self._sent]
             request = PublishToGroupRequest(group=self.group, stamp=part.stamp, pass_on=True, call=call.number)
@@ -338,6 +403,7 @@ class Lane:
             part.was_sent = True
             self._set_expiry(part, request)
             self._sent += 1
+            part.in_flight = self._sent
             self._offer_parts()
         return [request.SerializeToString(), *(part.rows.pieces if part.rows else ())]
 
@@ -360,6 +426,8 @@ class Lane:
                 with self._changed:
                     if clock == self._reading.clock:  # The part was too slow.
                         self._stall_timeout = max(self._stall_timeout, 2 * (time.monotonic() - self._owed_since))
+                        if self._sent:
+                            self._pace = window.Pace(window.LEAST_WINDOW, time.monotonic() - self._parts[0].sent_at)
                     self._reading = ClockReading(clock=clock, milliseconds=milliseconds)
                     self._read_at = time.monotonic()
 
@@ -380,9 +448,11 @@ class Lane:
             self._sent -= 1
             now = time.monotonic()
             self._round_trip = now - part.sent_at
+            self._pace = window.Pace.shown_by(part.in_flight, self._round_trip, part.turn.timeout)
             self._reading, self._read_at = answer.now, now
             self._stall_timeout = max(_STALL_TIMEOUT, 2 * (now - self._owed_since))
             self._owed_since = now if self._parts else math.inf
+            self._offer_parts()
             self._changed.notify_all()
             return True
 

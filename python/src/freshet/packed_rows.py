@@ -78,6 +78,10 @@ class PackedRows:
         size = sum(map(len, pieces))
         return cls(table, [field_header(PublishToGroupRequest.ROWS_FIELD_NUMBER, size), *pieces], size)
 
+    def detached(self) -> Self:
+        """Returns a copy that keeps no other rows in memory. It is under the same checksum."""
+        return type(self)(self.table, [b"".join(self.pieces)], self.size)
+
     def intact(self) -> bool:
         """Whether they still pass their checksum."""
         rows = PublishToGroupRequest.FromString(b"".join(self.pieces)).rows

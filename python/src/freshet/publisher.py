@@ -38,6 +38,7 @@ from freshet.table import Table, find_table, tables_of
 from freshet.v1.bulk_pb2 import ReserveRequest, ReserveResponse
 from freshet.v1.directory_pb2 import DescribeResponse
 from freshet.v1.publish_pb2 import PublishToGroupResponse, Stamp
+from freshet.window import Turn
 
 #: How long a table that one origin node does not know is still asked of the others.
 _OTHER_NODES_TIMEOUT = 5.0
@@ -168,8 +169,9 @@ class Publisher:
         bulk marks an import or a first load, so that `precision: auto` does not take it for the pace of training.
         The call then blocks until the regions have had room for every row, which may take far longer than the timeout.
 
-        If the rows fail a check, nothing is sent. It blocks while the queue is full, which is how an overloaded origin
-        slows a trainer. An interrupt gives up the batch, as in Receipt.wait.
+        If the rows fail a check, nothing is sent. Each origin node takes its rows at its own pace, and up to 64 MiB
+        wait for those that are slow. Beyond that it blocks, which is how an overloaded origin slows a trainer.
+        An interrupt gives up the batch, as in Receipt.wait.
         """
         return self.submit_batch(self.round(table, ids, weights, importance=importance, bulk=bulk))
 
@@ -220,9 +222,11 @@ class Publisher:
 
     def _queue(self, batch: Batch, first: int, receipt: Receipt, deadline: float) -> None:
         """Queues the receipt's rows from first on."""
+        turn = Turn(deadline)
         for group, rows, packed in batch.pack(self._partitions, len(self._lanes)):
-            part = Part(self._stamp, packed, deadline, batch.withdrawn)
-            receipt._push(self._lanes[group], part, rows + first if first else rows)
+            part = Part(self._stamp, packed, deadline, batch.withdrawn, turn)
+            # A load's rows would use the room that is kept for training, and cross the links long after their grant.
+            receipt._push(self._lanes[group], part, rows + first if first else rows, may_overflow=not batch.bulk)
 
     def _queue_paced(self, batch: Batch, receipt: Receipt) -> None:
         """Queues each part once the regions have room for it. The waits for room do not count against the timeout."""

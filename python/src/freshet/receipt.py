@@ -47,11 +47,25 @@ class Receipt:
         except BaseException:
             self._give_up()
             raise
-        return self._versions()
+        return self._versions(self._parts)
 
-    def _versions(self) -> NDArray[np.uint64]:
+    def acknowledged(self) -> NDArray[np.uint64]:
+        """Returns the versions that have come so far, with 0 for the other rows. It does not wait for a slow node."""
+        self._owner.check("Receipt")
+        return self._versions([each for each in self._parts if each[1].answer.is_acknowledged()])
+
+    def _has_begun(self) -> bool:
+        return any(part.answer.is_acknowledged() for _, part, _ in self._parts)
+
+    def _ends_within(self, seconds: float) -> bool:
+        """Waits at most so long for every part to have an outcome, or for the deadline."""
+        until = min(time.monotonic() + seconds, self._deadline)
+        has_outcomes = all(part.answer.has_outcome(seconds_until(until)) for _, part, _ in reversed(self._parts))
+        return has_outcomes or time.monotonic() >= self._deadline
+
+    def _versions(self, parts: list[tuple[Lane, Part, Positions]]) -> NDArray[np.uint64]:
         versions = np.zeros(self._rows, np.uint64)
-        for _, part, rows in self._parts:
+        for _, part, rows in parts:
             answer = part.answer.result(0)
             versions[rows] = answer.version
             if answer.unchanged:
@@ -66,11 +80,11 @@ class Receipt:
             part.answer.result(seconds_until(self._deadline))
         self._awaited = len(self._parts)
 
-    def _push(self, lane: Lane, part: Part, rows: Positions) -> None:
+    def _push(self, lane: Lane, part: Part, rows: Positions, *, may_overflow: bool = False) -> None:
         self._parts.append((lane, part, rows))
         if self._is_given_up:  # Read after the part is listed, so either this or _expire ends it.
             part.deadline = time.monotonic()
-        lane.push(part)
+        lane.push(part, may_overflow=may_overflow)
 
     def _give_up(self) -> None:
         """Returns once no part can land any more. Further interrupts do not shorten that wait, which is bounded."""

@@ -21,7 +21,7 @@ class Router:
         self._wakes: queue.SimpleQueue[None] = queue.SimpleQueue()
         self._streams: dict[Node, NodeStream] = {}
         #: By group.
-        self.lanes = [Lane(group, self._wake) for group in range(groups)]
+        self.lanes = [Lane(group, self._wake, self._overflow) for group in range(groups)]
         leaders.on_change = self._wake
         self._thread = threading.Thread(target=self._run, name="freshet-router", daemon=True)
         self._thread.start()
@@ -43,6 +43,9 @@ class Router:
                 self._wakes.get(timeout=min(max(due - time.monotonic(), 0), _CHECK_EVERY))
                 while True:
                     self._wakes.get_nowait()
+
+    def _overflow(self) -> int:
+        return sum(lane.overflow() for lane in self.lanes)
 
     def _route(self, lane: Lane) -> float:
         """Returns when the lane's pause after a failure ends, if it is waiting for that."""

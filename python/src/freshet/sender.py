@@ -5,6 +5,7 @@ rounds. Of several copies of a row, only the newest is published. The queues and
 at most CAPACITY weights, and each dense table at most two snapshots.
 
 Rows of a load that the cluster holds back outlast their round, within that capacity, and later rounds pass them.
+So do rows of training that wait for a slow origin node.
 """
 
 import contextlib
@@ -26,10 +27,12 @@ from freshet.changes import CHUNK, Cancellation, Changes, Copy, HostCopy, SlotCh
 from freshet.errors import FreshetError
 from freshet.excerpts import RowsExcerpt, TowerExcerpt
 from freshet.first_publish import FirstPublish, Share
+from freshet.in_flight import InFlight
 from freshet.interrupts import Condition
 from freshet.lag import earliest
 from freshet.load import Load
 from freshet.publisher import Publisher
+from freshet.receipt import Receipt
 from freshet.slots import Reassignment, are_shared
 from freshet.succession import UNKNOWN_FIRST_WEIGHTS, Comparison, age_of, check_same_run, hash_of
 from freshet.table import Table
@@ -132,7 +135,7 @@ class TowerQueue:
 
 
 class Sender:
-    """The methods without an underscore are for the trainer's thread."""
+    """The methods without an underscore are for the trainer's thread, apart from those of an in_flight.Outlet."""
 
     def __init__(
         self,
@@ -171,6 +174,10 @@ class Sender:
         )
         self._first_publish = FirstPublish(self._origin, publisher._stamp.writer, share)
         self._waiting = WaitingRows(self.load)
+        self._in_flight = InFlight(self, lambda: CAPACITY // 4)
+        # Whether the last round is only training, which nobody waits for. If not, it leaves nothing in flight.
+        self._may_straggle = False
+        self._oldest_of_last_round: float | None = None
         self._embeddings = embeddings
         self._towers = towers
         self._tower_sizes = {tower.changes.table: tower.size for tower in towers}
@@ -432,6 +439,7 @@ class Sender:
 
     def _delete(self, table: Table, ids: Ids) -> None:
         if len(ids):
+            self._in_flight.await_all()  # A retry of one of those must not bring a row back.
             batch = dataclasses.replace(Batch.deleting(table, ids), withdrawn=self.closed)
             self._retry(lambda: self._publisher.submit_batch(batch).wait())
 
@@ -454,6 +462,8 @@ class Sender:
                     return self._round
                 if self._needs_merging():
                     return self._merge
+                if self._in_flight:
+                    return self._go_on_loading
                 if self._waiting:
                     if not self.load.is_held():
                         return self._go_on_loading
@@ -490,7 +500,7 @@ class Sender:
             for queue, older in merged:
                 queue.copies[:0] = older
                 queue.size += sum(copy.size for copy in older)
-            self._in_hand = self._waiting.size
+            self._in_hand = self._waiting.size + self._in_flight.size()
             self._changed.notify_all()
 
     def _take_trained(self) -> list[tuple[Changes, Copy]]:
@@ -518,6 +528,7 @@ class Sender:
             for queue in self._embeddings:
                 queue.reassignments = []
             self._has_rows = False
+            self._oldest_of_last_round = self._oldest_queued
             self._oldest_in_round, self._oldest_queued = earliest(self._oldest_in_round, self._oldest_queued), None
             towers = []
             if is_asked or now >= self._towers_due:
@@ -526,6 +537,8 @@ class Sender:
                 tower.snapshot = None
                 self._towers_due = now + self._options.dense_every
 
+        self._may_straggle = not (is_asked or finds_expired or self._waiting or self._first_publish.is_open)
+        self._await_rows()
         _note_trained(trained)
         for tower, snapshot in towers:
             if tower.description.has_changed():  # It goes out only with weights.
@@ -569,6 +582,8 @@ class Sender:
             for batch in self._batches(changes, copies, rows, as_attached=as_attached, flushing=flushing):
                 self._waiting.drop(batch.table, batch.ids)
                 if batch.bulk:
+                    self._may_straggle = False
+                    self._await_rows()
                     self._waiting.add(batch)
                     if self._waiting.size >= CHUNK // 2:
                         self._send_granted()
@@ -585,11 +600,14 @@ class Sender:
     def _go_on_loading(self) -> None:
         """Sends what there is room for. Once no row waits, the rounds so far are done."""
         self._send_granted()
-        if not self._waiting:
+        is_done = not self._waiting and not self._in_flight
+        if is_done:
             self._end_rounds()
         with self._changed:
-            self._in_hand, self.is_loading = self._waiting.size, bool(self._waiting)
-            if not self._waiting:
+            self._in_hand, self.is_loading = self._waiting.size + self._in_flight.size(), bool(self._waiting)
+            if self._in_flight:
+                self._oldest_in_round = self._in_flight.oldest_change()
+            if is_done:
                 self._rounds_done = self._rounds_begun
             self._changed.notify_all()
 
@@ -656,23 +674,27 @@ class Sender:
         self._retry(
             lambda: tower.description.publish(self._publisher, values, self._tower_sizes, self.closed, in_eval=in_eval)
         )
-        self._send([batch])
+        alone = InFlight(self, lambda: 0)
+        alone.add(batch, None)
+        alone.await_all()
 
     def _send(self, batches: list[Batch]) -> None:
-        unacknowledged = list(batches)
+        for batch in batches:
+            self._in_flight.add(batch, self._oldest_of_last_round)
+        self._await_rows()
 
-        def send() -> None:
-            withdrawable = []
-            for batch in unacknowledged:
-                paced = self.load.paces(batch)
-                withdrawable.append(dataclasses.replace(batch, withdrawn=self.closed, bulk=paced, paced=paced))
-            for receipt in [self._publisher.submit_batch(batch) for batch in withdrawable]:
-                versions = receipt.wait()
-                self._acknowledge(unacknowledged.pop(0), versions)
+    def _await_rows(self) -> None:
+        if self._may_straggle:
+            self._in_flight.await_all_but_stragglers()
+        else:
+            self._in_flight.await_all()
 
-        self._retry(send)
+    def submit(self, batch: Batch) -> Receipt:
+        self.check()
+        paced = self.load.paces(batch)
+        return self._publisher.submit_batch(dataclasses.replace(batch, withdrawn=self.closed, bulk=paced, paced=paced))
 
-    def _acknowledge(self, batch: Batch, versions: NDArray[np.uint64]) -> None:
+    def acknowledge(self, batch: Batch, versions: NDArray[np.uint64]) -> None:
         self.published += len(versions)
         self.progress_at = time.monotonic()
         if self._options.on_published:
@@ -688,11 +710,14 @@ class Sender:
             try:
                 call()
                 return
-            except TimeoutError as error:
-                _log.warning("rows will be published again: %s", error)
-            except FreshetError as error:
-                if not self.load.learn_from(error):
-                    raise
+            except (TimeoutError, FreshetError) as error:
+                self.raise_unless_transient(error)
+
+    def raise_unless_transient(self, error: Exception) -> None:
+        if isinstance(error, TimeoutError):
+            _log.warning("rows will be published again: %s", error)
+        elif not (isinstance(error, FreshetError) and self.load.learn_from(error)):
+            raise error
 
 
 def _note_trained(copies: list[tuple[Changes, Copy]]) -> None:

@@ -1,0 +1,53 @@
+"""How much a lane sends at a time, and how much may wait behind that. journal/queues-for-each-node.md has the reasons.
+
+What has been sent cannot be taken back, and it expires if it waits for long. So a lane keeps in flight only what its
+group acknowledges in a short time. The rest waits in the lane, so that one slow node holds up no other's rows.
+"""
+
+import math
+import time
+from dataclasses import dataclass
+
+#: Below the 64 that the origin remembers, so a retry is always recognised.
+SEQUENCES = 32
+BYTES = 16 << 20
+#: Bounds all of a publisher's lanes that hold more than that, together. A lone slow node has the whole of it.
+OVERFLOW_BYTES = 64 << 20
+#: About what a part takes besides its rows.
+PART_OVERHEAD = 2 << 10
+#: Keeps a group busy while an answer is on its way.
+LEAST_WINDOW = 2
+#: For how many seconds a window's parts should be in flight: far below their expiry, and above any usual round trip.
+_LONGEST_FLIGHT = 2.0
+
+
+@dataclass(frozen=True)
+class Pace:
+    """What a lane has learned from the last answer of its present leader."""
+
+    window: int = SEQUENCES
+    round_trip: float = 0.0
+
+    @classmethod
+    def shown_by(cls, in_flight: int, round_trip: float, timeout: float) -> "Pace":
+        window = math.ceil(in_flight * min(_LONGEST_FLIGHT, timeout / 2) / max(round_trip, 1e-6))
+        return cls(min(max(window, LEAST_WINDOW), SEQUENCES), round_trip)
+
+
+class Turn:
+    """Says whether a batch that has been held up is still to be sent. Its parts share it.
+
+    In a queue that is longer than its callers' timeouts, each turn would come when the time is nearly up, and no batch
+    would succeed. A batch needs all its groups, so the first lane in which it has been held up decides for the others.
+    """
+
+    def __init__(self, deadline: float) -> None:
+        self.timeout = deadline - time.monotonic()
+        self._is_passed_over: bool | None = None
+
+    def is_passed_over(self, left: float, pace: Pace, *, has_successor: bool) -> bool:
+        if left >= self.timeout * 3 / 4:
+            return False
+        if self._is_passed_over is None:
+            self._is_passed_over = has_successor and left < pace.round_trip * 5 / 4
+        return self._is_passed_over

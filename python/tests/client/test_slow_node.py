@@ -1,0 +1,80 @@
+"""A slow origin node delays only its own rows."""
+
+import math
+import threading
+import time
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from freshet import Publisher
+from freshet.batch import new_stamp
+from freshet.lane import Lane, Part
+from freshet.packed_rows import PackedRows
+from freshet.window import LEAST_WINDOW, SEQUENCES, Pace, Turn
+
+
+def test_later_batches_pass_a_stuck_node(cluster, hold_requests, eventually):
+    released = threading.Event()
+    hold_requests(lambda _, request: request.group == 0 and request.HasField("rows") and not released.wait())
+    ids = np.arange(100)
+    with Publisher(cluster.origin_addresses, "trainer", tls=cluster.credentials("trainer")) as publisher:
+        try:
+            receipts = [publisher.submit("users", ids, np.full((100, 8), step, np.float32)) for step in range(100)]
+            eventually(lambda: bool(receipts[-1].acknowledged().any()))
+            early = receipts[-1].acknowledged()
+            assert not early.all()
+        finally:
+            released.set()
+        versions = np.array([receipt.wait() for receipt in receipts])
+    assert (versions[1:] > versions[:-1]).all()
+    assert np.array_equal(early[early > 0], versions[-1][early > 0])
+
+
+def new_part(deadline=math.inf, turn=None, size=0):
+    return Part(new_stamp("trainer", 1), PackedRows.of("users", values=bytes(size)), deadline, turn=turn)
+
+
+def test_the_lanes_share_a_bound_on_what_waits():
+    lanes = []
+    lanes += [Lane(group, lambda: None, lambda: sum(lane.overflow() for lane in lanes)) for group in range(2)]
+
+    def fill(lane):
+        while len(lane._parts) < 100:
+            part = new_part(size=1 << 20)
+            if not lane._make_room(part, True):
+                break
+            lane.push(part, may_overflow=True)
+        return len(lane._parts)
+
+    assert [fill(lane) for lane in lanes] == [63, 16]
+
+
+@pytest.mark.parametrize(
+    ("pace", "expected"),
+    [(Pace(), SEQUENCES), (Pace.shown_by(32, 8, math.inf), 8), (Pace.shown_by(1, 60, 90), LEAST_WINDOW)],
+)
+def test_a_lane_sends_what_its_group_acknowledges_in_two_seconds(pace, expected):
+    lane, call = Lane(0, lambda: None), Mock(number=1)
+    for _ in range(100):
+        lane.push(new_part(), may_overflow=True)
+    lane.begin_call(call)
+    lane._pace = pace
+    assert len(list(iter(lambda: lane.next_request(call), None))) == expected
+
+
+@pytest.mark.parametrize("hours_to_answer", [(1.5, 0.5), (0.5, 1.5)])
+def test_the_first_lane_decides_for_all_whether_a_batch_is_too_late(hours_to_answer):
+    """Two batches have 1 and 2 hours left of 10."""
+    deadlines = [time.monotonic() + 3600, time.monotonic() + 7200]
+    turns = [Turn(time.monotonic() + 36000) for _ in deadlines]
+    for hours in hours_to_answer:
+        lane, call = Lane(0, lambda: None), Mock(number=1)
+        parts = [new_part(*each) for each in zip(deadlines, turns, strict=True)]
+        for part in parts:
+            lane.push(part)
+        lane.begin_call(call)
+        lane._pace = Pace(round_trip=3600 * hours)
+        assert lane.next_request(call)
+        assert [part.was_sent for part in parts] == [hours_to_answer[0] < 1, hours_to_answer[0] > 1]
