@@ -74,6 +74,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Regions and links change without a restart](regions-without-a-restart.md)
 - [A sick origin node judges itself](a-sick-origin-node.md)
 - [A slow origin machine](a-slow-origin-machine.md)
+- [A slow node delays only its own rows](queues-for-each-node.md)
 - [An overtaken row never lands](late-writes.md)
 - [Room to rebuild the path of a row](room-for-the-data-path.md)
 - [Retries, order and fences are decided when an entry is applied](safe-retries.md)

@@ -30,8 +30,8 @@ These runs alternated, with nodes and trainers on the same three cores: `Benchma
 
 **Open.** A crowd that reads as it opens, as mirrors that resume do, still sends its first batches twice. Nothing limits the openings under way, and [earlier runs](../opening-a-thousand-trainers.md), in the full shape, lost leaders without that rule too.
 
-**Timeouts.** 32 trainers kept 128 publishes each in flight, with a timeout of 1 s. In 25 s, 5 succeeded and 97,000 timed out. No leader was lost, and a publish succeeded 1.7 s after they stopped. With every queue in order of arrival, each request's turn comes when its time is nearly up. `TestCallersThatTimeOutLeaveTheOthersHalfOfThePath` is expected to fail, and shows that on one narrow path: 5 publishes succeed where there is room for 100.
+**Timeouts.** 32 trainers kept 128 publishes each in flight, with a timeout of 1 s. In 25 s, 5 succeeded and 97,000 timed out. No leader was lost, and a publish succeeded 1.7 s after they stopped. With every queue in order of arrival, each request's turn comes when its time is nearly up. `TestCallersThatTimeOutLeaveTheOthersHalfOfThePath` showed that on one narrow path: 5 publishes succeeded where there was room for 100.
 
-No remedy was built. A batch needs all its groups, so the lanes cannot shed requests each by itself. A window for the whole publisher, which halves at a timeout and admits the newest caller first, would let one stuck group hold up the batches for all the others.
+**The timeouts are fixed in both clients,** by [a window that follows each group's pace, and by passing over batches that cannot make it](../queues-for-each-node.md#timeouts). That test now passes.
 
-So fixes exist that are untried, for lack of time: a window that leaves out the groups that do not answer at all, in both clients, and a limit on the openings under way at the leader of group 0. Neither half has been seen to lose a publish or give a wrong answer.
+A limit on the openings under way at the leader of group 0 is untried. Neither half has been seen to lose a publish or give a wrong answer.

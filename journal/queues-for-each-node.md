@@ -1,0 +1,42 @@
+# A slow node delays only its own rows
+
+**The problem.** Every batch has a part for every group, and `Submit` blocked once any group had 32 parts unacknowledged. A receipt answered only as a whole.
+So one slow leader set the pace of every row, until a verdict moved all its groups 3 to 20 s later. In `slow-origin` the reference's p99 was 1.5 to 2.4 s.
+
+## The queues
+
+| question | options | choice |
+|---|---|---|
+| Where do rows wait? | A queue for each node, or one for each group that the node's stream draws on | By group. Order and sequences belong to a group, and a change of leader then moves no rows between queues |
+| How are they bounded? | So much for each node, or one allowance for the publisher | One allowance of 64 MiB. A lone slow node gets all of it, and an origin of 38 nodes that is slow throughout does not cost 38 times that |
+| Does a newer write replace a waiting one? | Merge the waiting parts, or send each | **Not built.** A merged request needs one expiry for several deadlines, a guard's refusal would fail other batches' rows, and `max_move` would see a longer step. A node that stays too slow, with nobody to take its groups, therefore still slows its trainers once the allowance is used up. Mirrors merge before they submit |
+| Do loads use the allowance? | | No. Their rows would cross the links long after their grant |
+
+In Go, each lane had a goroutine that sent and one that received, and a message waited up to 2 ms for its parts to be counted in. Now a node's stream pulls requests from the lanes and hands them their answers, as Python's did.
+A batch offers all its parts and then flushes, so it makes one message for each node with no timer. True weights are rounded straight into their parts, which saves a copy and a comparison.
+
+A mirror's round no longer waits for a batch that has been out for 0.25 s while the origin takes newer rows. Its old retry sent all unacknowledged batches again in order, which across rounds would put an older value over a newer one for a moment.
+So a retry leaves out the rows that a later batch has.
+
+## Timeouts
+
+What has been sent expires after 10 s, and cannot be taken back. With a fixed window, an overloaded node's queue passes that, and everything is sent again.
+So a lane's window is the number of parts that were in flight with the last one, times 2 s, over that one's round trip. It is from 2 to 32, and half the batch's timeout takes the place of 2 s if that is less.
+
+**Its cost:** a path whose round trip is over 2 s when idle gets two parts in flight for each group, where it had 32.
+
+In order of arrival, a queue that is longer than the timeouts serves nobody ([135](bugs/135-many-openings.md)). So a part that has used a quarter of its time, and has less than 1.25 round trips left, gives its turn to later ones.
+A batch needs all its groups, so the first lane in which it has been held up decides for the others.
+
+**A wrong guess:** that acknowledgements would teach the window in time. The first window of 32 expired whole, so none came, and 6 publishes of a possible 100 succeeded. An expiry now shrinks the window too.
+
+## Shedding
+
+The signs are those of [a slow machine](a-slow-origin-machine.md): a queue, and a longer time for the same work. In `slow-origin` the slow node has a sixth of the rows, so the p99 of 30 s is decided by whether its groups move within about 2 s.
+The judge's step of a second is too coarse for that, and the node now glances four times a second. Its peers' reports can then be older than a burst that has hit them all, so a node says at once when its publishes begin to queue, and sheds no sooner than the next glance.
+
+A queue is no longer a sickness in a node that gets through about as much as its busy peers. With longer queues in the clients, it would gather at whichever of equal machines is last by a hair.
+
+## Tests that were replaced
+
+`TestAMessageWaitsOnlyForTheRequestsThatAreExpected` now drives the stream's sender, since `gather` is gone. It has the same six cases. A large request no longer ends the wait for a burst, which only openings use now.
