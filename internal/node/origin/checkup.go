@@ -49,12 +49,7 @@ func (c *checkup) tick(now time.Duration, node *group.Node) {
 	sample := node.Sample(now)
 	sample.Publishers = c.publishers.len()
 	c.recorder.Add(now, sample)
-	if own, isUrgent := c.judge.Glance(now, sample, func() map[string]*fitness.Report { return node.FitnessOfOthers(now) }); own != nil {
-		node.SetFitness(own)
-		if isUrgent {
-			node.HurryFitness()
-		}
-	}
+	c.glance(now, node, sample)
 	if !c.recorder.Due() {
 		return
 	}
@@ -78,6 +73,17 @@ func (c *checkup) tick(now time.Duration, node *group.Node) {
 	exchange.SetProbed(fitness.RelaysToProbe(own, reports))
 	reports[c.origin.self.Name] = own
 	c.reports.Store(&reports)
+}
+
+// glance lets a slow node shed a group between two steps of its judge.
+func (c *checkup) glance(now time.Duration, node *group.Node, sample fitness.Sample) {
+	fresh, isUrgent := c.judge.Glance(now, sample, func() map[string]*fitness.Report { return node.FitnessOfOthers(now) })
+	if fresh != nil {
+		node.SetFitness(fresh)
+	}
+	if isUrgent {
+		node.HurryFitness()
+	}
 }
 
 // holdersIn lists the sets of relays that hold the same partitions, for the regions that have several such sets.
