@@ -215,7 +215,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 255: [A relay with little CPU to spare falls behind, and stays there](255-relay-short-of-cpu-stays-behind.md) (open)
 - 256: [`publish(..., bulk=True)` is not paced, and nor is a salvage](256-bulk-publish-is-not-paced.md)
 - 257: [The pacer gives each region the whole of `egress`](257-pacer-gives-each-region-the-egress.md)
-- 258: [One model's layer, or its use of the origin's CPU, starves another model](258-one-model-starves-another.md) (fixed in part)
+- 258: [One model's layer, or its use of the origin's CPU, starves another model](258-one-model-starves-another.md)
 - 259: [In a mesh, a model with a short bound stays on a slow link](259-short-bound-stays-on-a-slow-link.md)
 - 260: [A busy layer keeps a host's rows past the bound](260-busy-layer-starves-a-host.md)
 - 261: [Healthy hosts of a mesh refuse](261-healthy-hosts-of-a-mesh-refuse.md) (fixed in part)
@@ -472,6 +472,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 787: [An export of a moment, and a salvage, left a table's options out](787-export-of-a-moment-drops-options.md)
 - 788: [A rescue served a backup's rows under a lost model's options](788-lost-options-on-a-backups-rows.md)
 - 789: [An import went on over the rows of a mirror with `initial=False`](789-import-goes-on-beside-a-lazy-mirror.md)
+- 800: [Deleted rows keep their memory on relays and origin nodes](800-deleted-rows-keep-their-memory.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

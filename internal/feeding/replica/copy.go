@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/feed"
@@ -32,6 +33,8 @@ type Copy struct {
 	// backlogTurn does the same for sessions inside the site that want turn after turn, as in a first load.
 	// However many hosts ask for all rows, an import or a host that keeps up waits for only one of them.
 	backlogTurn sync.Mutex
+	// saves counts the calls of Save that are under way.
+	saves atomic.Int32
 
 	sync.RWMutex
 	Contents
@@ -40,6 +43,8 @@ type Copy struct {
 	Inbound  []*Inbound
 
 	closed bool
+	// outgrown says that the copy's rows have grown while memory was short; see room.go.
+	outgrown bool
 	// retryAt is the earliest that the copy may subscribe to each peer again.
 	retryAt map[*Peer]time.Duration
 	// stalls counts the sessions from each peer that were given up since its last Progress.
@@ -152,6 +157,7 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *Offer) {
 	c.tickHealth(now)
 	c.endNeedless()
 	c.sweepTombstones(now)
+	c.compact(now)
 	c.settle(now)
 	c.Partition.Step(now)
 }
