@@ -35,7 +35,48 @@ A batch needs all its groups, so the first lane in which it has been held up dec
 The signs are those of [a slow machine](a-slow-origin-machine.md): a queue, and a longer time for the same work. In `slow-origin` the slow node has a sixth of the rows, so the p99 of 30 s is decided by whether its groups move within about 2 s.
 The judge's step of a second is too coarse for that, and the node now glances four times a second. Its peers' reports can then be older than a burst that has hit them all, so a node says at once when its publishes begin to queue, and sheds no sooner than the next glance.
 
+A node whose cores are full now leaves messages unread, so the wait from an entry's proposal would miss its queue. A publish's time therefore runs from its sending, which the request's lifetime gives on the node's own clock.
+A client can overstate that, but cannot make the node's work look slow.
+
 A queue is no longer a sickness in a node that gets through about as much as its busy peers. With longer queues in the clients, it would gather at whichever of equal machines is last by a hair.
+
+## Measured
+
+**`slow-origin`** at `5dd09edc`, against the reference `b66370e3`, in turns on a quiet machine of 32 AMD EPYC cores. Each had three rounds of three runs side by side, on ten cores each, with seeds 8501 to 8509. No run had a violation.
+That commit is from before the origin's epochs, and before a publish's time ran from its sending.
+
+| | reference | now |
+|---|---|---|
+| passed | 0 of 9 | 9 of 9 |
+| publish p99, ms, in order of seed | 2,097; 2,106; 2,869; 2,122; 1,862; 2,399; 1,325; 2,869; 2,517 | 201; 87; 424; 253; 136; 86; 312; 541; 53 |
+| `healthy_rate_share` | 0.956 to 0.991 | 0.997 to 1.001 |
+| publish p50, ms | 9 to 17 | 6 to 9 |
+| mean staleness, real s | 0.07 to 0.22 | 0.02 to 0.04 |
+| origin, µs a row | 23.4 to 24.1 | 24.3 to 25.1 |
+| lab, µs a row | 5.3 to 5.7 | 5.3 to 5.7 |
+
+The slow node shed its two groups about 0.6 s apart, and was found sick 1 to 2 s later, since it stayed slow with none. In the run with 541 ms it shed only one before that verdict. The cause was not found. No other node shed a group or was found sick.
+The origin's 3% more CPU was not explained either, and that commit has other changes to the origin too.
+
+**What the figures mix.** The lab now counts a row when its own group has acknowledged it, where it waited for the whole batch, and its trainers keep 128 batches open where they kept 32. A trainer that only calls `Publish` still waits for the slowest node.
+The queues and the shedding were not measured apart. In a rough version of both, the p99 went from 1,361 ms to 549 with queues alone, to 3,781 with shedding alone, and to 374 with both.
+
+**The Go publisher,** by `go test ./bench -run - -bench IntakeClient`, with 48 groups, exact rows and no TLS. These are single runs on three cores of a busy machine.
+
+| for a row | before | now |
+|---|---|---|
+| CPU, µs | 3.84 | 2.47 |
+| bytes allocated | 659 | 350 |
+| allocations | 0.75 | 0.33 |
+
+Of the 350 bytes, 256 are the row, which its receipt keeps. A fifth of the CPU is the collector, mostly scanning two idle goroutines for each lane. The lab's own CPU did not fall in `slow-origin`, whose batches now settle node by node.
+
+## Next
+
+- Replace waiting rows, for an origin that has no room for a slow node's groups.
+- A node that is too slow even to follow keeps its seats.
+- The rest of [208](bugs/208-resumed-mirror-holds-back-training.md): a large table under a dense optimizer is still read at the load's pace.
+- Status does not show which groups a node has shed. Its log does.
 
 ## Tests that were replaced
 

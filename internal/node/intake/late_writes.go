@@ -99,6 +99,9 @@ func (s *Service) judge(now time.Duration, in *tenure, p *proposal) error {
 	case sent != overtaking.Undated && sent < in.since && parsed.Len() > 0:
 		return errBeforeTerm
 	}
+	if sent != overtaking.Undated && parsed.Len() > 0 {
+		s.arrivals.add(now - sent)
+	}
 	p.judgedIn = in
 	verdict := in.judge.Admit(now, parsed, sent)
 	switch {

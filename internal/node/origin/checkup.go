@@ -48,6 +48,7 @@ func newCheckup(o *origin) *checkup {
 func (c *checkup) tick(now time.Duration, node *group.Node) {
 	sample := node.Sample(now)
 	sample.Publishers = c.publishers.len()
+	sample.Work.Arrived, sample.Work.Arriving = c.origin.intake.Arrivals()
 	c.recorder.Add(now, sample)
 	c.glance(now, node, sample)
 	if !c.recorder.Due() {

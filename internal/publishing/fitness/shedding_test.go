@@ -23,8 +23,10 @@ type shedder struct {
 	speed, load float64
 	room        int
 	queued      time.Duration
-	slowdown    health.Slowdown
-	peer        fitness.Vitals
+	// queuesOutside has publishes wait before they are proposed.
+	queuesOutside bool
+	slowdown      health.Slowdown
+	peer          fitness.Vitals
 	// shedAt and returnedAt have the time of each move, and wasSick says that there has been a verdict.
 	shedAt, returnedAt []time.Duration
 	wasSick            bool
@@ -62,6 +64,11 @@ func (s *shedder) run(span time.Duration) {
 		led, wait, bytes := s.led(), 20*time.Millisecond, s.load*usualLoad*tick.Seconds()
 		if len(led) > s.room {
 			wait = s.queued
+		}
+		if s.queuesOutside {
+			s.work.Arrived += 10
+			s.work.Arriving += 10 * wait
+			wait = 5 * time.Millisecond
 		}
 		s.work.Followed += int64(bytes)
 		s.work.Following += time.Duration(bytes / (s.speed * usualSpeed) * 1e9)
@@ -107,6 +114,15 @@ func TestASlowNodeShedsOnlyTheGroupsThatItMustAndGetsThemBack(t *testing.T) {
 	s.run(symptomTimeout + 10*time.Second)
 	if len(s.led()) != ownGroups || len(s.returnedAt) != 2 || s.returnedAt[1]-s.returnedAt[0] < 2*time.Second {
 		t.Errorf("it leads %v, after groups came back at %v", s.led(), s.returnedAt)
+	}
+}
+
+func TestASlowNodeShedsThoughItsPublishesWaitBeforeTheyAreProposed(t *testing.T) {
+	s := newShedder()
+	s.speed, s.room, s.queuesOutside = 0.5, 3, true
+	s.run(time.Minute)
+	if len(s.led()) != 3 || s.wasSick {
+		t.Errorf("it leads %v; sick: %t", s.led(), s.wasSick)
 	}
 }
 

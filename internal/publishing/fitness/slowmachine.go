@@ -21,6 +21,9 @@ type Work struct {
 	// Published counts the entries that it has committed and applied as leader. Publishing is the time that they took from their proposal.
 	Published  int64
 	Publishing time.Duration
+	// Arrived counts trainers' requests, and Arriving is the time that they took from their sending until they could be proposed.
+	Arrived  int64
+	Arriving time.Duration
 	// Led counts the bytes that it has applied as leader.
 	Led int64
 	// Followed counts the bytes that it has applied as a follower, and Following is the time for which it was applying them.
@@ -31,7 +34,7 @@ type Work struct {
 
 // Pace is how quickly a node has worked in one interval.
 type Pace struct {
-	// Publish is the mean time of an entry in the groups that it leads, or zero if there was none.
+	// Publish is the mean time of a publish to the groups that it leads, or zero if there was no entry.
 	Publish time.Duration
 	// Load is the bytes a second that it applied as a follower, and Led those as leader.
 	Load, Led float64
@@ -47,6 +50,7 @@ func (w Work) paceSince(before Work, elapsed time.Duration) Pace {
 	pace := Pace{Load: bytes / elapsed.Seconds(), Led: float64(w.Led-before.Led) / elapsed.Seconds()}
 	if entries := w.Published - before.Published; entries > 0 {
 		pace.Publish = (w.Publishing - before.Publishing) / time.Duration(entries)
+		pace.Publish += (w.Arriving - before.Arriving) / time.Duration(max(w.Arrived-before.Arrived, 1))
 	}
 	if took := w.Following - before.Following; took > 0 && pace.Load >= leastLoad {
 		pace.Speed = bytes / took.Seconds()
