@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -17,6 +18,8 @@ const (
 	laneBytes     = 16 << 20
 	// leastWindow keeps a group busy while an answer is on its way.
 	leastWindow = 2
+	// firstWindow is for a leader that has yet to answer. A large one could expire whole, and teach nothing.
+	firstWindow = 4
 	// longestFlight is for how long a window's parts should be in flight. It is far below laneTimeout, and above any usual round trip.
 	longestFlight = 2 * time.Second
 )
@@ -26,7 +29,8 @@ var errNoTime = fmt.Errorf("the origin is too far behind to acknowledge the rows
 
 // pace is what a lane has learned from the last answer of its present leader. The zero value knows nothing.
 type pace struct {
-	window    int
+	window int
+	// roundTrip is what a part should expect once the window is full.
 	roundTrip time.Duration
 }
 
@@ -37,7 +41,8 @@ func paceShownBy(p *part, roundTrip time.Duration) pace {
 		flight = min(flight, timeout/2)
 	}
 	window := (time.Duration(p.inFlight)*flight + roundTrip - 1) / max(roundTrip, 1)
-	return pace{window: int(min(max(window, leastWindow), laneSequences)), roundTrip: roundTrip}
+	window = min(max(window, leastWindow), laneSequences)
+	return pace{window: int(window), roundTrip: max(roundTrip, roundTrip*window/time.Duration(p.inFlight))}
 }
 
 // hasRoom reports whether a new part would be within the largest window.
@@ -50,7 +55,7 @@ func (l *lane) isWithinLimits(parts, bytes int, sequence uint64) bool {
 
 // maySend reports whether there is an unsent part within the present window.
 func (l *lane) maySend() bool {
-	isFull := l.pace.window > 0 && l.sent >= l.pace.window
+	isFull := l.sent >= cmp.Or(l.pace.window, firstWindow)
 	return l.sent < len(l.parts) && !isFull && l.isWithinLimits(l.sent, l.sentBytes, l.parts[l.sent].sequence)
 }
 

@@ -31,8 +31,16 @@ func TestAWindowHoldsWhatItsGroupAcknowledgesInTime(t *testing.T) {
 	}
 }
 
+// Parts that were chosen by the shorter round trip would expire, and shrink the window again, without end.
+func TestAWindowThatGrowsExpectsALongerRoundTrip(t *testing.T) {
+	got := paceShownBy(&part{inFlight: 2, batch: &submission{timeout: 500 * time.Millisecond}}, 100*time.Millisecond)
+	if want := (pace{window: 5, roundTrip: 250 * time.Millisecond}); got != want {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
 func TestALaneSendsNoMoreThanItsWindow(t *testing.T) {
-	for known, want := range map[int]int{0: laneSequences, 3: 3} {
+	for known, want := range map[int]int{0: firstWindow, 3: 3, 100: laneSequences} {
 		l := &lane{leaderClock: &leader.Clock{}, allowance: semaphore.NewWeighted(overflowBytes), pace: pace{window: known}}
 		for range 100 {
 			pushEmpty(t.Context(), l)

@@ -29,6 +29,8 @@ In order of arrival, a queue that is longer than the timeouts serves nobody ([13
 A batch needs all its groups, so the first lane in which it has been held up decides for the others.
 
 **A wrong guess:** that acknowledgements would teach the window in time. The first window of 32 expired whole, so none came, and 6 publishes of a possible 100 succeeded. An expiry now shrinks the window too.
+That passed nine runs of ten on overloaded cores, and gave 40 in the other. A first window of 4 was kept, but was not the cure: one run of 12 gave 31.
+A trace showed a cycle. Two parts took 105 ms, so the window grew to five, which were chosen as if they would take 105 ms too. They took 250, expired, and shrank the window to two. The expected round trip now grows with the window.
 
 ## Shedding
 

@@ -69,7 +69,9 @@ func TestCallersThatTimeOutLeaveTheOthersHalfOfThePath(t *testing.T) {
 			}
 		})
 	}
-	if callers.Wait(); succeeded.Load() < 50 {
+	callers.Wait()
+	t.Logf("%d succeeded", succeeded.Load())
+	if succeeded.Load() < 50 {
 		t.Errorf("%d publishes succeeded, where the path had room for 100", succeeded.Load())
 	}
 }

@@ -17,6 +17,8 @@ OVERFLOW_BYTES = 64 << 20
 PART_OVERHEAD = 2 << 10
 #: Keeps a group busy while an answer is on its way.
 LEAST_WINDOW = 2
+#: For a leader that has yet to answer. A large window could expire whole, and teach nothing.
+FIRST_WINDOW = 4
 #: For how many seconds a window's parts should be in flight: far below their expiry, and above any usual round trip.
 _LONGEST_FLIGHT = 2.0
 
@@ -25,13 +27,15 @@ _LONGEST_FLIGHT = 2.0
 class Pace:
     """What a lane has learned from the last answer of its present leader."""
 
-    window: int = SEQUENCES
+    window: int = FIRST_WINDOW
+    #: What a part should expect once the window is full.
     round_trip: float = 0.0
 
     @classmethod
     def shown_by(cls, in_flight: int, round_trip: float, timeout: float) -> "Pace":
         window = math.ceil(in_flight * min(_LONGEST_FLIGHT, timeout / 2) / max(round_trip, 1e-6))
-        return cls(min(max(window, LEAST_WINDOW), SEQUENCES), round_trip)
+        window = min(max(window, LEAST_WINDOW), SEQUENCES)
+        return cls(window, round_trip * max(window / in_flight, 1))
 
 
 class Turn:

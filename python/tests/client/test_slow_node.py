@@ -12,7 +12,7 @@ from freshet import Publisher
 from freshet.batch import new_stamp
 from freshet.lane import Lane, Part
 from freshet.packed_rows import PackedRows
-from freshet.window import LEAST_WINDOW, SEQUENCES, Pace, Turn
+from freshet.window import FIRST_WINDOW, LEAST_WINDOW, SEQUENCES, Pace, Turn
 
 
 def test_later_batches_pass_a_stuck_node(cluster, hold_requests, eventually):
@@ -53,7 +53,12 @@ def test_the_lanes_share_a_bound_on_what_waits():
 
 @pytest.mark.parametrize(
     ("pace", "expected"),
-    [(Pace(), SEQUENCES), (Pace.shown_by(32, 8, math.inf), 8), (Pace.shown_by(1, 60, 90), LEAST_WINDOW)],
+    [
+        (Pace(), FIRST_WINDOW),
+        (Pace(100), SEQUENCES),
+        (Pace.shown_by(32, 8, math.inf), 8),
+        (Pace.shown_by(1, 60, 90), LEAST_WINDOW),
+    ],
 )
 def test_a_lane_sends_what_its_group_acknowledges_in_two_seconds(pace, expected):
     lane, call = Lane(0, lambda: None), Mock(number=1)
