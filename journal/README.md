@@ -23,6 +23,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Guards](guards.md)
 - [Expiry](expiry.md)
 - [Logs that never block](logs-that-never-block.md)
+- [Trainers other than PyTorch](trainers-other-than-pytorch.md)
+- [A starting configuration](a-starting-configuration.md)
 - [Names, silent addresses and firewalls](names-and-networks.md)
 - [A node stops before its memory does](a-node-stops-before-its-memory.md)
 - [Running on Kubernetes](running-on-kubernetes.md)
@@ -31,6 +33,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Files where users keep them](files-where-users-keep-them.md)
 - [The rebuilt region against its targets](the-region-against-its-targets.md)
 - [Every session begins by comparing](sessions-begin-by-comparing.md)
+- [A host is a position in its relay's log](a-position-in-the-relays-log.md)
 - [Marks travel apart from the frontier](proof-of-freshness.md)
 - [Dropping tombstones without bringing rows back](deletes.md)
 - [A checksum for each row, and a ceiling for each copy](flipped-bits.md)
@@ -141,6 +144,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A row's CPU is mostly waiting for memory](waiting-for-memory.md)
 - [Other designs for a row's CPU](other-designs-for-a-rows-cpu.md)
 - [A smaller backlog, and plain queues](a-smaller-backlog.md)
+- [One pass at the origin](one-pass-at-the-origin.md)
 - [Coding a block once for all regions](shared-blocks.md)
 - [Getting back onto shared blocks](getting-back-onto-shared-blocks.md)
 - [Entries that give way](entries-that-give-way.md)

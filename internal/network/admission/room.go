@@ -7,15 +7,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
 const (
 	// leastBuffer is above the size under which gRPC does not put a buffer back.
 	leastBuffer = 2 << 10
-	// A room keeps one idle buffer of a size between these for good.
-	leastKept, mostKept = 256 << 10, 4 << 20
 	// Buffers come in 1<<stepBits sizes for each power of two.
 	stepBits     = 3
 	collectEvery = time.Second
@@ -35,10 +31,10 @@ const (
 // But twenty connections would take it all that way. So a client that holds little, and would be
 // refused, first evicts those that have stalled or hold far more than it asks for.
 type room struct {
-	pools [bits.UintSize << stepBits]sync.Pool // by size class
-	size  int64
-	// last is the large buffer that came back last. Unlike those in pools, every core finds it, and collections leave it.
-	last atomic.Pointer[Buffer]
+	size int64
+	// pools has the idle buffers below leastLarge, by size class.
+	pools [bits.UintSize << stepBits]sync.Pool
+	large stock
 
 	mu        sync.Mutex
 	free      int64
@@ -51,7 +47,7 @@ type account struct {
 	client Client
 	bytes  int64
 	// moved is when it last took an answer, or began to hold one.
-	moved time.Duration
+	moved time.Time
 	// evicted says that its bytes have been written off.
 	evicted bool
 }
@@ -60,6 +56,8 @@ type account struct {
 type Buffer struct {
 	bytes []byte
 	class int
+	// idleRank is zero while a large buffer is lent, and higher the later it came back; see stock.
+	idleRank atomic.Uint64
 	*debt
 }
 
@@ -87,24 +85,25 @@ func (r *room) take(client Client, length int) *Buffer {
 	if borrower == nil {
 		return nil
 	}
-	b := r.reuse(class)
-	if b == nil {
-		b = &Buffer{bytes: make([]byte, size), class: class, debt: &debt{room: r}}
-		// When a connection breaks, gRPC drops its buffers without putting them back.
-		runtime.AddCleanup(b, (*debt).repay, b.debt)
+	charge := debt{room: r, account: borrower, bytes: int64(size)}
+	var b *Buffer
+	if size >= leastLarge {
+		b = r.large.take(class, size, stockFactor*r.size)
+	} else if b, _ = r.pools[class].Get().(*Buffer); b == nil {
+		b = newBuffer(class, size)
 	}
-	b.account, b.debt.bytes = borrower, int64(size)
+	if b == nil {
+		charge.repay()
+		return nil
+	}
+	*b.debt = charge
 	return b
 }
 
-// reuse returns an idle buffer of a size class or the next, or nil.
-func (r *room) reuse(class int) *Buffer {
-	last := r.last.Load()
-	fits := last != nil && (last.class == class || last.class == class+1)
-	if fits && r.last.CompareAndSwap(last, nil) {
-		return last
-	}
-	b, _ := r.pools[class].Get().(*Buffer)
+func newBuffer(class, size int) *Buffer {
+	b := &Buffer{bytes: make([]byte, size), class: class, debt: new(debt)}
+	// When a connection breaks, gRPC drops its buffers without putting them back.
+	runtime.AddCleanup(b, (*debt).repay, b.debt)
 	return b
 }
 
@@ -112,7 +111,7 @@ func (r *room) reuse(class int) *Buffer {
 func (r *room) lend(client Client, bytes int64) (borrower *account, evicted []Client) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now := clock.Now()
+	now := time.Now()
 	borrower = r.held[client]
 	if borrower == nil {
 		borrower = &account{client: client, moved: now}
@@ -139,7 +138,7 @@ func (r *room) lend(client Client, bytes int64) (borrower *account, evicted []Cl
 }
 
 // worstHoarder returns whom to evict so that a client can borrow, or nil.
-func (r *room) worstHoarder(now time.Duration, borrower *account, bytes int64) *account {
+func (r *room) worstHoarder(now time.Time, borrower *account, bytes int64) *account {
 	if borrower.bytes >= r.size/modestParts {
 		return nil
 	}
@@ -148,7 +147,7 @@ func (r *room) worstHoarder(now time.Duration, borrower *account, bytes int64) *
 		if other == borrower {
 			continue
 		}
-		if now-other.moved > stalledAfter && (slowest == nil || other.moved < slowest.moved) {
+		if now.Sub(other.moved) > stalledAfter && (slowest == nil || other.moved.Before(slowest.moved)) {
 			slowest = other
 		}
 		if other.bytes > hoardFactor*(borrower.bytes+bytes) && (largest == nil || other.bytes > largest.bytes) {
@@ -169,7 +168,7 @@ func (d *debt) repay() {
 	}
 	r.free += d.bytes
 	borrower.bytes -= d.bytes
-	borrower.moved = clock.Now()
+	borrower.moved = time.Now()
 	if borrower.bytes == 0 {
 		delete(r.held, borrower.client)
 	}
@@ -181,10 +180,9 @@ func (b *Buffer) Get(length int) *[]byte { return new(b.bytes[:length]) }
 // Put gives the buffer back.
 func (b *Buffer) Put(*[]byte) {
 	b.repay()
-	if leastKept <= len(b.bytes) && len(b.bytes) <= mostKept {
-		b = b.room.last.Swap(b)
-	}
-	if b != nil {
+	if len(b.bytes) >= leastLarge {
+		b.room.large.put(b)
+	} else {
 		b.room.pools[b.class].Put(b)
 	}
 }
