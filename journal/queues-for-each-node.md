@@ -37,6 +37,9 @@ A trace showed a cycle. Two parts took 105 ms, so the window grew to five, which
 The signs are those of [a slow machine](a-slow-origin-machine.md): a queue, and a longer time for the same work. In `slow-origin` the slow node has a sixth of the rows, so the p99 of 30 s is decided by whether its groups move within about 2 s.
 The judge's step of a second is too coarse for that, and the node now glances four times a second. Its peers' reports can then be older than a burst that has hit them all, so a node says at once when its publishes begin to queue, and sheds no sooner than the next glance.
 
+**A wrong guess:** that 2.8 times as slow would be enough among nodes that are all short of CPU. In one run of `origin-overload`, where three equal nodes share a core, groups were shed three times, on samples of up to 4.4 times.
+The limit there is now 7. The slow node of `slow-origin` showed at least 5.6, and twice that if its peers counted as short of CPU. Neither scenario has been run again since.
+
 A node whose cores are full now leaves messages unread, so the wait from an entry's proposal would miss its queue. A publish's time therefore runs from its sending, which the request's lifetime gives on the node's own clock.
 A client can overstate that, but cannot make the node's work look slow.
 

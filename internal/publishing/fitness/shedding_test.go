@@ -153,6 +153,13 @@ func TestANodeThatIsOnlyBusyKeepsItsGroupsAndIsNeverSick(t *testing.T) {
 	for name, load := range map[string]func(*shedder){
 		"all are short of CPU, and the queue gathers here": func(s *shedder) { s.slowdown, s.peer.Slowdown, s.load = 2, 2, 0.9 },
 		"its groups have most rows":                        func(s *shedder) { s.slowdown, s.load = 2, 1.2 },
+		"all share a core, and its turns come late for a second": func(s *shedder) {
+			s.slowdown, s.peer.Slowdown, s.room = 3, 3, ownGroups
+			s.run(time.Second)
+			s.speed, s.room = 1/4.4, 0
+			s.run(time.Second)
+			s.speed = 1
+		},
 		"a burst slows all alike": func(s *shedder) {
 			s.speed = 0.4
 			s.run(400 * time.Millisecond) // the peers' news is on its way
