@@ -44,6 +44,8 @@ type Options struct {
 	Incarnation uint64
 	// Serving says that lookups wait while the remote node applies a frame, so that frames must be small.
 	Serving bool
+	// Ration is the node's, or nil. It limits the connections that are Serving.
+	Ration *Ration
 	// MaxReport is the size of the largest status report that the remote node may send.
 	MaxReport int
 
@@ -140,6 +142,7 @@ func (c *Conn) Wake() { c.wake() }
 func (c *Conn) Tick(now time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.resumeYielded(now)
 	if c.inFrame || c.hasWork() {
 		c.meter.Waited(now)
 	} else {

@@ -60,6 +60,9 @@ type Stream struct {
 	claimsMore bool
 	standing   Standing
 	rowBacklog int64
+	// yielded says that its last turn for rows was told to, and unrationedAt is when one last was not; see ration.go.
+	yielded      bool
+	unrationedAt time.Duration
 	// promisedAsOf dates the frontier in the session's last Progress, if it has sent one.
 	hasPromised  bool
 	target       time.Duration // of its model
@@ -199,6 +202,7 @@ func (c *Conn) dequeue(turn *Turn) *Stream {
 	k.queues[turn.Lane] = queue[1:]
 	stream.waiting[turn.Lane] = false
 	turn.Pace.Favoured = c.favoured == stream
+	stream.ration(turn)
 	stream.hadTurn = true
 	k.round[turn.Lane] = stream.round[turn.Lane]
 	return stream

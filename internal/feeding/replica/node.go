@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/freeze"
+	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -68,6 +69,7 @@ type Node struct {
 	sealing   sealing
 	sent      sentRows
 	traffic   Traffic
+	ration    mux.Ration
 	// canQuarantine says that the driver has called KeepLostRows.
 	canQuarantine atomic.Bool
 	// suspectsLossUntil is a little after some copy last had a sign that the origin has lost its rows.

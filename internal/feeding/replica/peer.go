@@ -108,6 +108,7 @@ func (n *Node) Connect(now time.Duration, remote Identity, wake func()) *Peer {
 	options := mux.Options{
 		Name: remote.Name, Incarnation: remote.Incarnation,
 		Partitions: n.options.Partitions, Target: n.options.Target, Models: n.Models, Share: n.shareOf,
+		Ration:    &n.ration,
 		MaxReport: maxRelayReport + reportPartitionBytes*n.options.Partitions*partition.MaxModels,
 	}
 	// Any node of a region may answer lookups. Between sites, small frames would cost too many bytes.

@@ -88,6 +88,8 @@ func (p *talk) RestUntil() time.Duration { return 0 }
 
 func (p *talk) SetHeld(time.Duration, int64) {}
 
+func (p *talk) IntakeBehind(time.Duration) {}
+
 func (p *talk) SetUnused(time.Duration) {}
 
 func (p *talk) Weight() int {

@@ -147,6 +147,7 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 	dispatcher := &dispatcher{workers: workers, ctx: s.socket.ctx, allowances: allowances}
 	s.peer.SetDispatcher(dispatcher)
 	rests := false // whether the last frame was of a catch-up, which makes way for lookups by resting
+	live := saturation{windowBegan: clock.Now()}
 	deliver := func(frame []byte) error {
 		// Rows come over several connections, which together could take every core from the lookups.
 		// But within a region, one that is so busy that it shares out its messages must keep up first.
@@ -171,6 +172,9 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 		isCatchUp := s.socket.permit == nil && s.peer.ReceivedBulk()
 		if !isCatchUp {
 			pacer.NoteLiveWork(ended, worked)
+		}
+		if !isCatchUp && remote.Role != replica.Host && live.add(arrived, ended) {
+			s.peer.IntakeBehind(ended)
 		}
 		rests = isCatchUp && !workers.shared && !pacer.Loaded(ended)
 		if rests {
