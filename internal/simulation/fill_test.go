@@ -2,8 +2,12 @@ package simulation
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
 func TestAnEmptyHostIsSentEachRowOnce(t *testing.T) {
@@ -45,4 +49,128 @@ func TestARelayThatNeverFinishesAFillHoldsNoHostUp(t *testing.T) {
 			}
 		}
 	})
+}
+
+// newFillWorld has a table of so many rows, which are written in turn. Only east-relay-0 feeds its region, and its log is short.
+// It returns how long that log takes to turn over, and the rate of the writes in raw bytes.
+func newFillWorld(t *testing.T, rows int, hosts int) (w *world, train func(), logSpan time.Duration, rawRate float64) {
+	const feedMemory, leastBytesInLog = 1 << 20, 32
+	w = newWorld(t, 6)
+	w.options.Delta, w.options.FeedMemory, w.auditEvery = true, 1<<30, 0
+	w.rate, w.localRate = math.Inf(1), math.Inf(1)
+	for i := 2; i < hosts; i++ {
+		w.add(replica.Host, "east", i)
+	}
+	for _, n := range w.nodes {
+		w.stop(n)
+	}
+	for _, n := range w.withRole(replica.Origin) {
+		w.start(n)
+	}
+	w.options.FeedMemory = feedMemory
+	for _, n := range append(w.eastHosts(), w.named("east-relay-0")) {
+		w.start(n)
+	}
+	train, rawRate = w.smallSteps(rows)
+	w.run(time.Second)
+	for range 2 * rows / 40 {
+		w.run(step, train)
+	}
+	rowsInLog := feedMemory / 4 / leastBytesInLog
+	return w, train, time.Duration(rowsInLog/40) * step, rawRate
+}
+
+func (w *world) startAllAndConverge() {
+	w.localRate = math.Inf(1)
+	for _, n := range w.nodes {
+		if n.replica == nil {
+			w.start(n)
+		}
+	}
+	w.converge()
+}
+
+func (w *world) eastHosts() []*node {
+	return slices.DeleteFunc(w.withRole(replica.Host), func(n *node) bool { return n.Site != "east" })
+}
+
+// awaitRestored returns how long some hosts take to have all that was published before their start.
+func (w *world) awaitRestored(limit time.Duration, hosts []*node, eachStep ...func()) time.Duration {
+	began := w.now
+	for _, host := range hosts {
+		for _, p := range partition.All(partitions) {
+			for !host.serving.Copy(partition.BaseModel.Copy(p)).Restored() {
+				if w.run(step, eachStep...); w.now-began > limit {
+					w.fatalf("%s is not restored after %v", host.Name, limit)
+				}
+			}
+		}
+	}
+	return w.now - began
+}
+
+// The host's card carries half of what the writes would take raw, and every row is rewritten twice while it is filled.
+func TestAFillEndsThoughItLastsFiveTimesTheSpanOfTheLog(t *testing.T) {
+	t.Parallel()
+	w, train, logSpan, rawRate := newFillWorld(t, 24_000, 2)
+	host := w.named("east-host-0")
+	w.localRate = rawRate / 2
+	w.wipe(host.Name)
+	began := w.now
+	for host.rowsHeld() < 24_000 && w.now-began < 20*logSpan {
+		w.run(step, train)
+	}
+	if took := w.now - began; took < 5*logSpan {
+		t.Fatalf("the rows came in %v, and the log may span %v", took, logSpan)
+	}
+	t.Log(w.now-began, logSpan, w.awaitRestored(25*logSpan, []*node{host}, train))
+	w.startAllAndConverge()
+}
+
+func (n *node) rowsHeld() (sum int) {
+	for c := range n.replica.Copies {
+		rows, _, _ := c.Partition.Rows.Size()
+		sum += rows
+	}
+	return sum
+}
+
+// No session lasts for a third of the fill, and rows are written all the while.
+func TestAFillThatIsCutOffEveryFewSecondsEnds(t *testing.T) {
+	t.Parallel()
+	const rows, rawRowBytes = 12_000, 138
+	w, train, _, rawRate := newFillWorld(t, rows, 2)
+	host := w.named("east-host-0")
+	w.localRate, w.localRowBytes = rawRate, 0
+	w.wipe(host.Name)
+	cuts, began := 0, w.now
+	for ; host.rowsHeld() < rows*8/10; cuts++ {
+		if w.run(3*time.Second, train); cuts == 6 {
+			w.fatalf("the host has %d of %d rows after %d cuts", host.rowsHeld(), rows, cuts)
+		}
+		for _, c := range slices.Clone(w.connections) {
+			if c.ends[0].node == host || c.ends[1].node == host {
+				w.hangUp(c, 0, true)
+				w.hangUp(c, 1, true)
+			}
+		}
+	}
+	t.Log(cuts, w.now-began, w.awaitRestored(10*bound, []*node{host}, train))
+	w.startAllAndConverge()
+}
+
+// Eleven of a relay's twelve hosts lose their rows, and it has a fifth more CPU than it took to keep them all fresh.
+func TestARelayKeepsUpWhileItFillsItsHostsAndTheFillsEnd(t *testing.T) {
+	t.Parallel()
+	w, train, _, _ := newFillWorld(t, 8000, 12)
+	cpu := &processor{speed: math.Inf(1), owed: map[*node]float64{}, received: map[string]bool{}}
+	w.named("east-relay-0").sickness.cpu = cpu
+	w.run(target, train)
+	cpu.speed = 1.2 * cpu.spent / target.Seconds()
+	kept := w.named("east-host-0")
+	crashed := slices.DeleteFunc(w.eastHosts(), func(n *node) bool { return n == kept })
+	for _, host := range crashed {
+		w.wipe(host.Name)
+	}
+	t.Log(w.awaitRestored(50*bound, crashed, train, func() { w.expectReady(kept) }))
 }

@@ -136,6 +136,9 @@ func (c *comparison) hasImages() bool { return c.fill != nil && len(c.fill.image
 // filling reports whether a fill has rows left to look at. The backlog waits meanwhile, since the fill will come to some of its rows.
 func (c *comparison) filling() bool { return c.fill != nil && len(c.todo) > 0 }
 
+// Filling reports whether the session is in its fill.
+func (s *Sender) Filling() bool { return s.opening.filling() }
+
 // needsFill reports whether the comparison is ready for its next range, but for the fill.
 func (c *comparison) needsFill() bool {
 	return len(c.todo) > 0 && len(c.unanswered)-c.riders < maxUnanswered && !c.todo[len(c.todo)-1].askable()

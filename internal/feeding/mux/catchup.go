@@ -14,6 +14,10 @@ import "time"
 // the favoured one catches up if the connection has room for a fourteenth of all their raw rows.
 const favouredWait = evenWait / 32
 
+// fillingWait gives a fill, whose turns are four times as large, as many bytes as one stream that
+// forwards. So it ends even if the blocks of the partitions that were filled first could take the whole connection.
+const fillingWait = 4 * favouredWait
+
 // Each turn waits for its partition's lock, and on a busy machine for a core. In small turns a connection then carries
 // less than its rows change by. So one that has had rows waiting for a second takes turns of about catchUpTurnTime.
 const (
@@ -40,6 +44,8 @@ const (
 	Forwarding
 	// FindingGaps: it sends only digests, and falls further behind until the last of them is answered.
 	FindingGaps
+	// Filling: it sends the rows of a receiver that has just started, which serves nothing until that is over.
+	Filling
 )
 
 // SetStanding records the session's standing. Call it at the end of each turn.
@@ -64,6 +70,9 @@ func (s *Stream) wait() uint64 {
 	}
 	if s.standing == Forwarding || s.standing == FindingGaps || s.conn.favoured == s {
 		return favouredWait
+	}
+	if s.standing == Filling {
+		return fillingWait
 	}
 	return evenWait >> s.late
 }

@@ -1,80 +1,103 @@
 package mux
 
 import (
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/larkfeed/freshet/internal/feeding/wire"
 )
 
-// A relay that falls behind takes every host with it, and one host that is filled late takes nobody. So while a
-// relay's own intake is behind, the turns that fill, compare or send raw rows inside its site get only a small
-// share of its work. Forwarded blocks, layers and Progress are never held back.
+// A relay that falls behind takes every host with it, and a host that is filled late takes nobody. So while a relay's own
+// intake is behind, only a few of its connections inside the site may fill, compare or send a long backlog. The rest yield.
+// Each of those few gets enough to finish, whereas all together might never gain on the writes. Blocks, layers and Progress never yield.
 
 const (
 	// intakeBehindFor is how long one sign that the intake is behind counts.
-	intakeBehindFor = 200 * time.Millisecond
-	// Catching up may then send one byte for every rationParts bytes of rows that the relay takes in, and save up mostRation.
-	rationParts = 8
-	mostRation  = 4 * maxTurnBytes
+	intakeBehindFor = time.Second
+	// A connection loses its place to another once it has had no use for it for idlePlace, or has had it for longestPlace.
+	idlePlace    = time.Second
+	longestPlace = 10 * time.Second
 	// Every stream has a turn at least this often, so that its receiver does not give it up.
 	longestYield = 2 * time.Second
 )
 
-// Ration is what all of a node's connections may spend on catching up. It is safe for concurrent use. A nil one has no limit.
+// Ration says which of a node's connections may catch up. It is safe for concurrent use. A nil one lets them all.
 type Ration struct {
 	behindUntil atomic.Int64
-	// credit is in bytes of intake.
-	credit atomic.Int64
+
+	mu sync.Mutex
+	// more is how many places there are beyond the first.
+	more   int
+	places []place
 }
 
-// TookIn counts the bytes of rows that the node has applied.
-func (r *Ration) TookIn(bytes int64) {
-	if r.credit.Load() < rationParts*mostRation {
-		r.credit.Add(bytes)
-	}
+// place is one connection's right to catch up.
+type place struct {
+	conn        *Conn
+	taken, used time.Duration
 }
 
-func (r *Ration) applies(now time.Duration) bool {
-	return r != nil && int64(now) < r.behindUntil.Load()
+// SetPlaces says how many connections may catch up at once, which is one by default.
+func (r *Ration) SetPlaces(places int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.more = max(places-1, 0)
 }
 
-func (r *Ration) isSpent(now time.Duration) bool { return r.applies(now) && r.credit.Load() <= 0 }
-
-// IntakeBehind says that rows from this connection are waiting for the node to take them in.
+// IntakeBehind says that live rows from this connection are waiting for the node to take them in.
 func (c *Conn) IntakeBehind(now time.Duration) {
 	if r := c.options.Ration; r != nil {
 		r.behindUntil.Store(int64(now + intakeBehindFor))
 	}
 }
 
-// ration says whether a stream's turn must yield. The connection's lock is held.
+// admits reports whether a connection may catch up now. If it wants to, it is given a place or keeps its own, if that can be.
+func (r *Ration) admits(now time.Duration, c *Conn, wants bool) bool {
+	if r == nil || int64(now) >= r.behindUntil.Load() {
+		return true
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	own := slices.IndexFunc(r.places, func(p place) bool { return p.conn == c })
+	if !wants {
+		return own >= 0
+	}
+	if own >= 0 {
+		r.places[own].used = now
+		return true
+	}
+	if lost := slices.IndexFunc(r.places, func(p place) bool { return now-p.used >= idlePlace || now-p.taken >= longestPlace }); lost >= 0 {
+		r.places = slices.Delete(r.places, lost, lost+1)
+	}
+	if len(r.places) > r.more {
+		return false
+	}
+	r.places = append(r.places, place{conn: c, taken: now, used: now})
+	return true
+}
+
+// mustYield reports whether a stream's next turn for rows must. The connection's lock is held.
+func (s *Stream) mustYield(now time.Duration) bool {
+	c, wants := s.conn, s.standing != Ordinary && s.standing != Forwarding
+	return c.options.Serving && !c.options.Ration.admits(now, c, wants) && now-s.unrationedAt < longestYield
+}
+
+// ration tells a turn whether to yield. The connection's lock is held.
 func (s *Stream) ration(turn *Turn) {
-	if turn.Lane != RowLane || !s.conn.options.Serving {
+	turn.Pace.Yields = false
+	if turn.Lane != RowLane {
 		return
 	}
-	s.yielded = s.conn.options.Ration.isSpent(turn.Now) && turn.Now-s.unrationedAt < longestYield
+	s.yielded = s.mustYield(turn.Now)
 	if turn.Pace.Yields = s.yielded; !s.yielded {
 		s.unrationedAt = turn.Now
 	}
 }
 
-// spend counts a message of a turn. A question of a comparison is few bytes, and a turn's worth of work.
-func (r *Ration) spend(turn Turn, message *wire.Message, bytes int) {
-	switch {
-	case !turn.Pace.Serving || !r.applies(turn.Now) || r.credit.Load() < -rationParts*mostRation:
-	case message.GetRows() != nil:
-		r.credit.Add(-rationParts * int64(bytes))
-	case message.GetDigests() != nil:
-		r.credit.Add(-rationParts * int64(turn.Pace.Bytes))
-	}
-}
-
 // resumeYielded gives a turn to the streams that have yielded, once they may use it. The connection's lock is held.
 func (c *Conn) resumeYielded(now time.Duration) {
-	spent := c.options.Ration.isSpent(now)
 	for _, s := range c.streams {
-		if s.yielded && (!spent || now-s.unrationedAt >= longestYield) {
+		if s.yielded && !s.mustYield(now) {
 			c.enqueue(s, RowLane)
 		}
 	}

@@ -279,7 +279,6 @@ func (in *Inbound) apply(context feed.Context, incarnation uint64, message *wire
 		c.notifyPending()
 	}
 	if c.Partition.Changed != changed {
-		c.Node.ration.TookIn(c.Partition.Changed - changed)
 		c.endIfBasesChanged(in)
 	}
 	return nil

@@ -146,6 +146,9 @@ func (n *Node) CloseCopy(id partition.CopyID) {
 // SetSpareMemory says how much more memory the process can take. Its feeds keep within that.
 func (n *Node) SetSpareMemory(bytes int64) { n.memory.SetSpare(bytes) }
 
+// SetCores says how many the process may use. While its intake is behind, a quarter of them may go to catching receivers up.
+func (n *Node) SetCores(cores int) { n.ration.SetPlaces(cores / 4) }
+
 // Close frees every copy.
 func (n *Node) Close() {
 	for c := range n.Copies {

@@ -386,6 +386,8 @@ func (out *Outbound) takeBlocks(turn mux.Turn, messages []*wire.Message) []*wire
 
 func (out *Outbound) standing(turn mux.Turn) mux.Standing {
 	switch {
+	case out.Sender.Filling():
+		return mux.Filling
 	case out.Sender.FindingGaps():
 		return mux.FindingGaps
 	case turn.Pace.Favoured && out.Sender.CatchingUp():

@@ -1,6 +1,7 @@
 package serving
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 // An empty host fills a few partitions from each relay at a time, and gives the next to whichever relay
 // has finished one. So a faster relay does more, and a partition's fill is short: the changes that arrive
 // meanwhile wait in the relay's memory, and are sent raw. Each host begins at a different partition.
+//
+// A fill that breaks off is resumed, at whichever relay has room.
 
 // fillState is how far a copy is with its first session.
 type fillState uint8
@@ -22,9 +25,9 @@ type fillState uint8
 const (
 	// awaitingFill is a copy that has had no session yet.
 	awaitingFill fillState = iota
-	// filling is a copy whose only session is in its opening comparison.
+	// filling is a copy whose only session has not caught up. Once it has, the copy has a position that is good at any relay.
 	filling
-	// filled is a copy that follows its relays in the usual way. Its fill is over, or has broken off or been overtaken.
+	// filled is a copy that follows its relays in the usual way. Its fill is over, or has been refused or overtaken.
 	filled
 )
 
@@ -33,8 +36,9 @@ const (
 	fillShare  = 16
 	leastFills = 2
 	// overtakeAfter is how long a relay has nothing to fill before it is asked for the partitions that
-	// others are still filling. That costs some rows twice, but a relay that has stalled holds nobody up.
+	// others are filling overtakeTimes more slowly than it did. That costs some rows twice, but a relay that has stalled holds nobody up.
 	overtakeAfter = 2 * time.Second
+	overtakeTimes = 8
 )
 
 // copyFill is one copy's part in filling a host.
@@ -42,6 +46,10 @@ type copyFill struct {
 	state fillState
 	// session is set while the copy is filling.
 	session *replica.Inbound
+	// streams says that the session has sent its images and compared the rest, so that another fill may have its place.
+	streams bool
+	// pace measures the session's rows.
+	pace pace
 	// connected is the copy's relays as of the last tick, the one that imports first.
 	connected []*replica.Peer
 }
@@ -50,13 +58,37 @@ type copyFill struct {
 type filler struct {
 	// busyAt is when each relay last had a fill to do, or was first seen.
 	busyAt map[string]time.Duration
+	// fastest is the most bytes a second that a fill from each relay has brought.
+	fastest map[string]float64
+}
+
+// pace is how fast a copy's rows come, over windows of half of overtakeAfter. Bytes are counted as in feed.Partition.Changed.
+type pace struct {
+	first, atWindow int64
+	windowBegan     time.Duration
+	// bytesPerSecond is that of the last window. It is infinite until the first has ended.
+	bytesPerSecond float64
+}
+
+func (p *pace) observe(now time.Duration, bytes int64) {
+	if window := now - p.windowBegan; window >= overtakeAfter/2 {
+		p.bytesPerSecond = float64(bytes-p.atWindow) / window.Seconds()
+		p.atWindow, p.windowBegan = bytes, now
+	}
 }
 
 // tickFill reports whether the copy is filled. Until then the filler chooses its sessions.
-func (c *hostCopy) tickFill(peers []*replica.Peer) bool {
+func (c *hostCopy) tickFill(now time.Duration, peers []*replica.Peer) bool {
 	f := &c.fill
-	if f.state == filling && (f.session.Receiver.State() >= feed.Streaming || !slices.Contains(c.Inbound, f.session)) {
-		*f = copyFill{state: filled}
+	if f.state == filling {
+		f.pace.observe(now, c.Partition.Changed)
+		f.streams = f.session.Receiver.State() >= feed.Streaming
+		switch broken := !slices.Contains(c.Inbound, f.session); {
+		case broken && !f.streams && c.Partition.Changed > f.pace.first:
+			*f = copyFill{state: awaitingFill}
+		case broken || f.session.Receiver.State() == feed.CaughtUp || f.streams && f.session.Peer.Offered().Imports(c.ID) || c.Restored():
+			*f = copyFill{state: filled}
+		}
 	}
 	if f.state == filled {
 		return true
@@ -79,8 +111,12 @@ func (f *filler) tick(now time.Duration, node *Node) {
 	for base := range node.Copies {
 		c := base.Policy.(*hostCopy)
 		copies = append(copies, c)
-		if c.fill.state == filling {
-			fills[c.fill.session.Peer.Remote.Name]++
+		if c.fill.state == filling && !c.fill.streams {
+			relay := c.fill.session.Peer.Remote.Name
+			fills[relay]++
+			if rate := c.fill.pace.bytesPerSecond; !math.IsInf(rate, 1) {
+				f.fastest[relay] = max(f.fastest[relay], rate)
+			}
 		}
 	}
 	if !slices.ContainsFunc(copies, func(c *hostCopy) bool { return c.fill.state != filled }) {
@@ -95,7 +131,10 @@ func (f *filler) tick(now time.Duration, node *Node) {
 		f.busyAt[relay] = now
 	}
 	for _, c := range copies {
-		if c.fill.state == filling && slices.ContainsFunc(c.fill.connected, func(relay *replica.Peer) bool { return f.idle(now, relay) }) {
+		overtakes := func(relay *replica.Peer) bool {
+			return f.idle(now, relay) && overtakeTimes*c.fill.pace.bytesPerSecond <= f.fastest[relay.Remote.Name]
+		}
+		if c.fill.state == filling && slices.ContainsFunc(c.fill.connected, overtakes) {
 			c.fill = copyFill{state: filled}
 		}
 	}
@@ -109,7 +148,7 @@ func (f *filler) idle(now time.Duration, relay *replica.Peer) bool {
 	return seen && now-busyAt >= overtakeAfter
 }
 
-// beginFill subscribes to the first relay that has room. A copy that was loaded from disk lacks little, so it does not wait for room.
+// beginFill subscribes to the first relay that has room. A copy that has a frontier from its disk lacks little, so it does not wait for room.
 func (c *hostCopy) beginFill(now time.Duration, fills map[string]int, room int) {
 	if c.fill.state != awaitingFill {
 		return
@@ -117,12 +156,13 @@ func (c *hostCopy) beginFill(now time.Duration, fills map[string]int, room int) 
 	c.Lock()
 	defer c.Unlock()
 	for _, relay := range c.fill.connected {
-		if c.Closed() || fills[relay.Remote.Name] >= room && c.Partition.Rows.Ceiling() == 0 {
+		if c.Closed() || fills[relay.Remote.Name] >= room && c.Partition.Rows.Frontier == 0 {
 			continue
 		}
 		c.Subscribe(now, relay, nil)
 		if session := c.InboundFrom(relay); session != nil {
 			c.fill.state, c.fill.session = filling, session
+			c.fill.pace = pace{first: c.Partition.Changed, atWindow: c.Partition.Changed, windowBegan: now, bytesPerSecond: math.Inf(1)}
 			fills[relay.Remote.Name]++
 			return
 		}

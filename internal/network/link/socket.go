@@ -45,6 +45,8 @@ type socket struct {
 	mayRead uint64
 	// largestBuffer is the largest size that resizeBuffer has found the receive buffer to have.
 	largestBuffer int
+	// unsentLimit is how many bytes the kernel may hold that it has not sent; see unsent.go.
+	unsentLimit int
 }
 
 // ownCounts is what the process itself can count of a connection.
@@ -102,7 +104,8 @@ func (s *socket) attach(conn *net.TCPConn) error {
 		return err
 	}
 	s.raw = raw
-	limitUnsent(conn)
+	s.unsentLimit = mostUnsent
+	limitUnsent(conn, s.unsentLimit)
 	// A socket that lingers goes on retransmitting when nobody is counting.
 	// Set now, this also holds if the process is killed.
 	return conn.SetLinger(0)
@@ -266,7 +269,9 @@ func (s *socket) write(p []byte) (int, error) {
 		return written, nil
 	}
 	s.core.Release()
+	began := clock.Now()
 	n, err := s.conn.Write(p[written:])
+	s.noteWait(clock.Now() - began)
 	return written + n, err
 }
 

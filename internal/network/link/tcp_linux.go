@@ -25,9 +25,9 @@ func control(conn *net.TCPConn, f func(fd int) error) bool {
 }
 
 // limitUnsent keeps a slow receiver's rows in its feed, where they merge, and not in the kernel.
-func limitUnsent(conn *net.TCPConn) {
+func limitUnsent(conn *net.TCPConn, bytes int) {
 	control(conn, func(fd int) error {
-		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 8*batch)
+		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes)
 	})
 }
 

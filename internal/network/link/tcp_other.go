@@ -10,7 +10,7 @@ import (
 
 // Other systems keep their TCP defaults, and wire bytes are estimated.
 
-func limitUnsent(*net.TCPConn) {}
+func limitUnsent(*net.TCPConn, int) {}
 
 func tuneForDistance(*net.TCPConn) {}
 

@@ -36,6 +36,7 @@ func watchProcess(ctx context.Context, node *replica.Node) {
 		node.SetPaused(pauses.Share() >= pausedShare)
 		if now-measured >= time.Second {
 			measured = now
+			node.SetCores(runtime.GOMAXPROCS(0))
 			ran, waited := meter.Take()
 			slowdown := use.Observe(now, ran, waited, runtime.GOMAXPROCS(0))
 			node.SetProcess(health.Process{Slowdown: slowdown, Cores: use.Cores(), Unsteady: pauses.Share() >= unsteadyShare})
