@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"math"
 	"slices"
@@ -10,10 +11,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/feeding/coding/bitstack"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // What a row costs a relay. The first two are the microseconds of docs/sizing.md. To code a row is taken to cost what a host pays for it.
@@ -62,21 +63,31 @@ func chargeProcessors(from, to *node, encoded []byte) {
 		if len(block) <= checksumBytes {
 			continue
 		}
-		var counts bitstack.Reader
-		counts.Reset(block[checksumBytes:])
-		rows, checksum := float64(counts.PopNumber()+counts.PopNumber()), string(block[:checksumBytes])
+		_, local := coding.Forms(block)
+		rows, checksum := float64(rowsIn(block)), string(block[:checksumBytes])
 		if receiver != nil {
 			receiver.received[checksum] = true
 			receiver.charge(from, rows*takeInCost)
 		}
 		switch {
 		case sender == nil:
-		case sender.received[checksum]:
+		case sender.received[checksum] || len(local) > 0: // only taking a block in makes its local form
 			sender.charge(to, rows*forwardCost)
 		default:
 			sender.charge(to, rows*codeCost)
 		}
 	}
+}
+
+// rowsIn reads a block's count of rows, from the local form's trailer or from the link's stack of bits.
+func rowsIn(block []byte) uint64 {
+	const checksumBytes, countFromEnd = 4, 22
+	if _, local := coding.Forms(block); len(local) > 0 {
+		return uint64(binary.LittleEndian.Uint32(local[len(local)-countFromEnd:]))
+	}
+	var counts bitstack.Reader
+	counts.Reset(block[checksumBytes:])
+	return counts.PopNumber() + counts.PopNumber()
 }
 
 func (p *processor) charge(peer *node, cost float64) {
@@ -87,9 +98,6 @@ func (p *processor) charge(peer *node, cost float64) {
 // A relay stands in for its sibling, with a fifth more CPU than that takes. Eleven of its twelve hosts miss every row.
 // Their raw rows then get as much of its CPU as the link does.
 func TestARelayWithLittleCPUToSpareKeepsUpWhileItsHostsCatchUp(t *testing.T) {
-	if knownbug.StillFails(t, "east-host-0 refused for") {
-		return
-	}
 	w := newWorld(t, 6)
 	w.options.Delta, w.options.FeedMemory, w.auditEvery = true, 1<<30, 0
 	w.rate, w.localRate = math.Inf(1), math.Inf(1)

@@ -2,15 +2,25 @@ package feed
 
 import "time"
 
+// A session that yields still sends tokenBytes this often, so that neither end gives it up.
+const (
+	longestYield = 2 * time.Second
+	tokenBytes   = 256
+)
+
 // yield reports whether a turn must send nothing, because the sender's own intake is behind and this session is much work.
 // One that has a long backlog also stops forwarding, since its bases would be made as each block is taken in.
-func (s *Sender) yield(now time.Duration, pace Pace) bool {
+func (s *Sender) yield(now time.Duration, pace *Pace) bool {
 	isLong := s.feed.pendingBytes() > s.feed.partition.tailLimit()/4
-	if !pace.Yields || len(s.outbox) > 0 || !isLong && !s.Filling() && !s.FindingGaps() {
-		return false
+	if pace.Yields && len(s.outbox) == 0 && (isLong || s.Filling() || s.FindingGaps()) {
+		if s.forwarding == forwarding {
+			s.stopForwarding(now)
+		}
+		if now-s.workedAt < longestYield {
+			return true
+		}
+		pace.Bytes = tokenBytes
 	}
-	if s.forwarding == forwarding {
-		s.stopForwarding(now)
-	}
-	return true
+	s.workedAt = now
+	return false
 }

@@ -60,9 +60,8 @@ type Stream struct {
 	claimsMore bool
 	standing   Standing
 	rowBacklog int64
-	// yielded says that its last turn for rows was told to, and unrationedAt is when one last was not; see ration.go.
-	yielded      bool
-	unrationedAt time.Duration
+	// yielded says that its last turn for rows was told to; see ration.go.
+	yielded bool
 	// promisedAsOf dates the frontier in the session's last Progress, if it has sent one.
 	hasPromised  bool
 	target       time.Duration // of its model

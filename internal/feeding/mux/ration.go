@@ -17,8 +17,6 @@ const (
 	// A connection loses its place to another once it has had no use for it for idlePlace, or has had it for longestPlace.
 	idlePlace    = time.Second
 	longestPlace = 10 * time.Second
-	// Every stream has a turn at least this often, so that its receiver does not give it up.
-	longestYield = 2 * time.Second
 )
 
 // Ration says which of a node's connections may catch up. It is safe for concurrent use. A nil one lets them all.
@@ -79,19 +77,15 @@ func (r *Ration) admits(now time.Duration, c *Conn, wants bool) bool {
 // mustYield reports whether a stream's next turn for rows must. The connection's lock is held.
 func (s *Stream) mustYield(now time.Duration) bool {
 	c, wants := s.conn, s.standing != Ordinary && s.standing != Forwarding
-	return c.options.Serving && !c.options.Ration.admits(now, c, wants) && now-s.unrationedAt < longestYield
+	return c.options.Serving && !c.options.Ration.admits(now, c, wants)
 }
 
 // ration tells a turn whether to yield. The connection's lock is held.
 func (s *Stream) ration(turn *Turn) {
-	turn.Pace.Yields = false
-	if turn.Lane != RowLane {
-		return
+	if turn.Lane == RowLane {
+		s.yielded = s.mustYield(turn.Now)
 	}
-	s.yielded = s.mustYield(turn.Now)
-	if turn.Pace.Yields = s.yielded; !s.yielded {
-		s.unrationedAt = turn.Now
-	}
+	turn.Pace.Yields = s.yielded
 }
 
 // resumeYielded gives a turn to the streams that have yielded, once they may use it. The connection's lock is held.
