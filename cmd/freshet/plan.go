@@ -41,6 +41,7 @@ type planCommand struct {
 	Cores   int    `and:"machine" placeholder:"32" help:"The cores of an origin machine. With it and --memory, the origin is sized too."`
 	Memory  string `and:"machine" placeholder:"768GB" help:"The memory of an origin machine."`
 	Regions int    `default:"4" help:"How many regions the origin feeds."`
+	Shards  int    `placeholder:"24" help:"How many shards a region has. With it, the memory of its relays and hosts is sized too."`
 }
 
 // percent is a share, written like 6%.
@@ -67,6 +68,8 @@ func (c *planCommand) Run() error {
 		return fmt.Errorf("--budget: %w", err)
 	case budget <= 0 || c.Links < 1:
 		return errors.New("--budget and --links must be above zero")
+	case c.Shards < 0:
+		return errors.New("--shards must be above zero")
 	case c.Target <= 0 || c.Bound <= c.Target:
 		return errors.New("--target must be above zero, and --bound above that")
 	}
@@ -78,6 +81,7 @@ func (c *planCommand) Run() error {
 	if c.Precision == "" {
 		c.print(os.Stdout, budget, model.Estimate(inbound, c.Target, c.Bound))
 		c.printOrigin(os.Stdout, model, machine)
+		c.printShard(os.Stdout, model, inbound)
 		return nil
 	}
 	precision, steering, err := c.rounding(model.Format)
@@ -96,7 +100,18 @@ func (c *planCommand) Run() error {
 		fmt.Println("\nAuto would be held at its coarsest step, and rows would still wait. For fresher rows, raise the budget or max_step.")
 	}
 	c.printOrigin(os.Stdout, model, machine)
+	c.printShard(os.Stdout, model, inbound)
 	return nil
+}
+
+func (c *planCommand) printShard(w io.Writer, model plan.Model, inbound float64) {
+	if c.Shards == 0 {
+		return
+	}
+	shard := model.Shard(c.Shards, inbound)
+	fmt.Fprintf(w, "\n%-20s %s\n", "a host's memory", humanize.Bytes(uint64(shard.Host)))
+	fmt.Fprintf(w, "%-20s %s, of which %s is for a log of %v\n", "a relay's memory",
+		humanize.Bytes(uint64(shard.Relay)), humanize.Bytes(uint64(shard.Log)), shard.LogSpan.Round(time.Second))
 }
 
 // machine returns nil unless the origin is to be sized.

@@ -58,6 +58,10 @@ func (r *Receiver) AskForFill(request *wire.Subscribe) {
 	if !request.Fill.TakesImages {
 		return
 	}
+	// The rows that have changed since an interrupted fill began may be below its ceiling. Left to the backlog, they would have no floor.
+	if began := r.partition.fillBegan; began > 0 {
+		request.Fill.Above = uint64(min(began, rows.Ceiling()))
+	}
 	r.imageBasis = &imageBasis{changed: r.partition.Changed}
 	for _, table := range rows.Tables() {
 		request.Fill.HeldParts = append(request.Fill.HeldParts, heldParts(table))
@@ -83,8 +87,15 @@ func heldParts(table *rowset.Table) uint32 {
 // checkImageBasis follows the Start. A sender that has dropped tombstones deletes by absence, but not in the keys of an image.
 // So it must not have been given a wrong word on those. From the Start on, ConflictsWith keeps such rows out.
 func (r *Receiver) checkImageBasis() error {
-	if r.imageBasis != nil && r.imageBasis.changed != r.partition.Changed && r.partition.Rows.Frontier < r.horizon {
+	p := r.partition
+	if r.imageBasis == nil {
+		return nil
+	}
+	if r.imageBasis.changed != p.Changed && p.Rows.Frontier < r.horizon {
 		return errors.New("rows arrived that the sender would not compare")
+	}
+	if p.Rows.Ceiling() == 0 {
+		p.fillBegan = r.SenderFrontier
 	}
 	return nil
 }
@@ -102,13 +113,13 @@ func (s *Sender) grantFill(request *wire.Subscribe) {
 	}
 	c := s.opening
 	c.fill = &fill{above: above}
-	if request.Fill.TakesImages && len(request.Fill.HeldParts) == len(request.Tables) {
-		c.planImages(request)
-	}
 	for i := range c.todo {
 		if whole := &c.todo[i]; !whole.table.ID().Dense() {
-			whole.unfilled = whole.end
+			whole.unfilled, whole.lastFilled = whole.end, math.MaxUint64
 		}
+	}
+	if request.Fill.TakesImages && len(request.Fill.HeldParts) == len(request.Tables) {
+		c.planImages(request)
 	}
 }
 
@@ -121,11 +132,17 @@ func (c *comparison) planImages(request *wire.Subscribe) {
 	}
 	for i := range c.todo {
 		whole := &c.todo[i]
-		compared := max((held[whole.table.ID()]<<whole.bits+1<<heldBits-1)>>heldBits, 1)
-		if compared < whole.end && !whole.table.ID().Dense() {
-			whole.end = compared
-			first, _ := row.Range{Bits: whole.bits, Prefix: compared}.Keys()
-			c.fill.images = append(c.fill.images, image{table: whole.table, next: first, nextCopy: first})
+		parts := held[whole.table.ID()]
+		compared := max((parts<<whole.bits+1<<heldBits-1)>>heldBits, 1)
+		if compared >= whole.end || whole.table.ID().Dense() {
+			continue
+		}
+		// The image takes in the last part in which the receiver has rows, since it may have broken off there.
+		first := row.Key(max(parts, 1)-1) << (64 - heldBits)
+		c.fill.images = append(c.fill.images, image{table: whole.table, next: first, nextCopy: first})
+		whole.end, whole.unfilled, whole.lastFilled = compared, compared, first-1
+		if first == 0 {
+			whole.unfilled = 0
 		}
 	}
 }
@@ -162,8 +179,7 @@ func (s *Sender) appendImage(now time.Duration, pace Pace, scratch *Scratch, out
 func (s *Sender) appendFill(now time.Duration, pace Pace, scratch *Scratch, out []*wire.Message) []*wire.Message {
 	fill, whole := s.opening.fill, &s.opening.todo[len(s.opening.todo)-1]
 	most := mostFillRows(whole.table, pace)
-	_, last := row.Range{Bits: whole.bits, Prefix: whole.end - 1}.Keys()
-	next, more := s.gather(now, whole.table, fill.next, last, fill.above, scratch, func(key row.Key, scanned int) bool {
+	next, more := s.gather(now, whole.table, fill.next, whole.lastFilled, fill.above, scratch, func(key row.Key, scanned int) bool {
 		return len(scratch.changes) == most || scanned >= fillScanRows && key.Range(whole.bits).Prefix > whole.next
 	})
 	fill.next, whole.unfilled = next, 0

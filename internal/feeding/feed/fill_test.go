@@ -131,13 +131,13 @@ func TestAFillThatIsInterruptedAgainAndAgainSendsEachRowOnce(t *testing.T) {
 	p.load(p.from)
 	sent := 0
 	for session := range sessions {
+		sent += p.fillFor(turns, func(int) {}).sent
 		version := row.Version(2 + session)
 		p.train(p.from, 0, version, 0.1)
 		p.from.Rows.Advance(version)
-		sent += p.fillFor(turns, func(int) {}).sent
 	}
 	last := p.fill(func(int) {})
-	if sent += last.sent; sent > 12*deltaRows || last.longestBacklog > 2*deltaRows {
+	if sent += last.sent; sent > 12*deltaRows || last.longestBacklog > 0 || last.listedRanges > 0 {
 		t.Errorf("%d rows were sent for %d, and the last session took %+v", sent, 10*deltaRows, last)
 	}
 }
