@@ -17,6 +17,8 @@ type Neighbourhood struct {
 	relays       map[string]*neighbour
 	// slowdown is the node's own, if it is a relay.
 	slowdown Slowdown
+	// Until ownLimitUntil the node's own network or CPU is taken to be why rows come slowly. That outlasts its sign by ownLimitFor.
+	ownLimitUntil, ownLimitFor time.Duration
 }
 
 // neighbour outlives its connections, because one that loses its large packets breaks every few seconds.
@@ -34,7 +36,10 @@ type neighbour struct {
 
 // NewNeighbourhood returns a view with no complaints.
 func NewNeighbourhood(target time.Duration) *Neighbourhood {
-	return &Neighbourhood{symptomTimeout: SymptomTimeout(target), longestQueue: min(target/4, 20*time.Second), relays: map[string]*neighbour{}}
+	return &Neighbourhood{
+		symptomTimeout: SymptomTimeout(target), longestQueue: min(target/4, 20*time.Second), ownLimitFor: 2 * target,
+		relays: map[string]*neighbour{},
+	}
 }
 
 // SetSlowdown says how short of CPU the node itself is.
@@ -44,13 +49,28 @@ func (n *Neighbourhood) SetSlowdown(slowdown Slowdown) { n.slowdown = slowdown }
 // the node itself, and the connections that it has to its region's relays.
 func (n *Neighbourhood) Observe(now time.Duration, names []string, connections []Peer) {
 	maps.DeleteFunc(n.relays, func(name string, _ *neighbour) bool { return !slices.Contains(names, name) })
+	n.noteOwnLimit(now, names, connections)
 	for _, name := range names {
 		relay, connection := n.relays[name], find(connections, name)
 		if relay == nil || connection != nil && connection.Incarnation != relay.incarnation {
 			relay = n.newNeighbour(connection) // one that has restarted begins with a clean record
 			n.relays[name] = relay
 		}
-		relay.observe(now, connection, connection != nil && n.stalled(connection))
+		relay.observe(now, connection, connection != nil && n.stalled(connection), now < n.ownLimitUntil)
+	}
+}
+
+// noteOwnLimit looks for rows that pile up at two relays at once. TCP then lets now one and now the other fall
+// behind, and a second session for the same rows would take the little room that the node has to catch up in.
+func (n *Neighbourhood) noteOwnLimit(now time.Duration, names []string, connections []Peer) {
+	piling := 0
+	for _, name := range names {
+		if connection := find(connections, name); connection != nil && connection.PilingUp {
+			piling++
+		}
+	}
+	if piling >= 2 {
+		n.ownLimitUntil = now + n.ownLimitFor
 	}
 }
 
@@ -70,7 +90,7 @@ func (n *Neighbourhood) stalled(connection *Peer) bool {
 	return connection.Reading.Stalled && !merelyFull
 }
 
-func (r *neighbour) observe(now time.Duration, connection *Peer, stalled bool) {
+func (r *neighbour) observe(now time.Duration, connection *Peer, stalled, atOwnLimit bool) {
 	switch {
 	case connection == nil:
 		r.unreachable.Observe(now, Present)
@@ -85,7 +105,7 @@ func (r *neighbour) observe(now time.Duration, connection *Peer, stalled bool) {
 		r.slowdown = connection.Report.Process.Slowdown
 	}
 	r.slow.Observe(now, severityOf(connection != nil && connection.FallingBehind))
-	r.stuck = r.fails() && connection != nil && (stalled || connection.FallingBehind)
+	r.stuck = r.fails() && connection != nil && (stalled && (!atOwnLimit || connection.Reading.Queued == 0) || connection.FallingBehind && !atOwnLimit)
 }
 
 func (r *neighbour) fails() bool { return r.unreachable.Lasts() || r.slow.Lasts() }

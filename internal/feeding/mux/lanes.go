@@ -20,13 +20,13 @@ import (
 //
 // Layers save up their share for a while, so that one which is published now and then goes first.
 // A connection with no budget has no known rate, and no row waits for a deadline on it. There the lanes take equal bytes
-// of what forwarded blocks leave. Blocks that waited would fall off their log, and their rows would then take several times the room.
+// of what forwarded blocks leave. But blocks must leave layers enough for their target, since a layer holds its partition's frontier.
 
 // keptForRows is the share that layers never get. Rows' turns also carry every Progress and every comparison.
 const keptForRows = 1.0 / 16
 
-// besideBlocks is what layers may send for each byte of forwarded blocks, on a connection that those would fill.
-const besideBlocks = 1.0 / 16
+// On a connection that forwarded blocks would fill, layers may send this much for each byte of those: as much as their target needs.
+const leastBesideBlocks, mostBesideBlocks = 1.0 / 16, 1.0 / 5
 
 // muchSmaller is how many times fewer bytes let a stream's layers go ahead of an earlier deadline.
 const muchSmaller = 4
@@ -95,16 +95,25 @@ type layerCredit struct {
 	// owedToRows is their part of the bytes that have really left. Credit is earned by the clock, so
 	// on a connection that carries less than its rate it never runs out, and alone would keep nothing for rows.
 	owedToRows float64
+	// besideBlocks is for a connection with no budget.
+	besideBlocks float64
 }
 
 // layersGoFirst reports whether layers have the next turn, if rows want it too.
 func (l *layerCredit) layersGoFirst() bool { return l.bytes > 0 && l.owedToRows <= 0 }
 
-// divide begins a frame. The connection's lock is held.
-func (k *class) divide(now, target time.Duration) {
+// divide begins a frame, on a connection that has lately carried so many bytes a second of a backlog. Its lock is held.
+func (k *class) divide(now, target time.Duration, carried float64) {
 	credit := &k.credit
 	if !k.hasBudget() {
 		credit.share, credit.owedToRows = 0.5, 0
+		needed := 0.0
+		for _, stream := range k.queues[LayerLane] {
+			if demand := stream.demand[LayerLane].Target; demand.Bytes > 0 && carried > 0 {
+				needed += demand.Rate(now, carried) / carried
+			}
+		}
+		credit.besideBlocks = min(max(needed, leastBesideBlocks), mostBesideBlocks)
 		if !credit.primed {
 			credit.primed, credit.bytes = true, maxTurnBytes
 		}
@@ -135,7 +144,7 @@ func (k *class) countTurn(turn Turn, bytes int, forwarded bool) {
 		k.credit.bytes = max(k.credit.bytes-float64(bytes), -float64(turn.Pace.Bytes))
 	case k.hasBudget(): // which earns by the clock
 	case forwarded:
-		k.credit.bytes = min(k.credit.bytes+besideBlocks*float64(bytes), maxTurnBytes)
+		k.credit.bytes = min(k.credit.bytes+k.credit.besideBlocks*float64(bytes), maxTurnBytes)
 	default:
 		k.credit.bytes = min(k.credit.bytes+float64(bytes), maxTurnBytes)
 	}
