@@ -23,6 +23,10 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Guards](guards.md)
 - [Expiry](expiry.md)
 - [Logs that never block](logs-that-never-block.md)
+- [Trainers other than PyTorch](trainers-other-than-pytorch.md)
+- [A starting configuration](a-starting-configuration.md)
+- [Names, silent addresses and firewalls](names-and-networks.md)
+- [A node stops before its memory does](a-node-stops-before-its-memory.md)
 - [Running on Kubernetes](running-on-kubernetes.md)
 - [A set for each node](a-set-for-each-node.md)
 - [Warning before the bound, and of a dead rank](warning-before-the-bound.md)
@@ -131,6 +135,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [What a row costs in the log and in checkpoints](what-the-log-costs.md)
 - [Fewer messages and wake-ups in the origin](fewer-messages.md)
 - [The origin under many trainers](the-origin-under-many-trainers.md)
+- [Epochs](epochs.md)
+- [An overloaded origin takes rows last](taking-rows-last.md)
 - [A thousand tables, and a relay's restart](many-tables-and-quick-restarts.md)
 - [What the origin holds beside its rows](the-origins-memory.md)
 - [What an idle host costs](two-thousand-hosts.md)

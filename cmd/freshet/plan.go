@@ -42,6 +42,8 @@ type planCommand struct {
 	Memory  string `and:"machine" placeholder:"768GB" help:"The memory of an origin machine."`
 	Regions int    `default:"4" help:"How many regions the origin feeds."`
 	Shards  int    `placeholder:"24" help:"How many shards a region has. With it, the memory of its relays and hosts is sized too."`
+
+	Write localPath `placeholder:"FILE" help:"Also write a starting configuration, with room to grow."`
 }
 
 // percent is a share, written like 6%.
@@ -82,7 +84,7 @@ func (c *planCommand) Run() error {
 		c.print(os.Stdout, budget, model.Estimate(inbound, c.Target, c.Bound))
 		c.printOrigin(os.Stdout, model, machine)
 		c.printShard(os.Stdout, model, inbound)
-		return nil
+		return c.writeConfig(model, machine, budget)
 	}
 	precision, steering, err := c.rounding(model.Format)
 	if err != nil {
@@ -101,7 +103,7 @@ func (c *planCommand) Run() error {
 	}
 	c.printOrigin(os.Stdout, model, machine)
 	c.printShard(os.Stdout, model, inbound)
-	return nil
+	return c.writeConfig(model, machine, budget)
 }
 
 func (c *planCommand) printShard(w io.Writer, model plan.Model, inbound float64) {

@@ -61,6 +61,7 @@ type Node struct {
 
 	catalog *catalogCache
 	seals   *sealSaver
+	memory  *memoryWatch
 	options Options
 	log     *slog.Logger
 	loaded  atomic.Bool
@@ -93,6 +94,8 @@ func Open(options Options) (*Node, error) {
 	if err := n.saveAddresses(); err != nil {
 		log.Warn("cannot note that the data folder was adopted", "error", err)
 	}
+	n.memory = newMemoryWatch()
+	n.Replica.SetRoom(n.memory.room)
 	n.SetHolds(options.Holds)
 	for _, p := range options.Holds {
 		n.Replica.Hold(clock.Now(), partition.BaseModel.Copy(p))
@@ -123,6 +126,7 @@ func Open(options Options) (*Node, error) {
 	}
 	options.Port.Metrics.MustRegister(n.Exchange, status.Collector{Replica: n.Replica.Node})
 	options.Port.Metrics.MustRegister(status.WrongFolderGauge(func() bool { return n.Cluster.Affiliation().Standing == clusterid.Foreign }))
+	options.Port.Metrics.MustRegister(n.memory.gauges()...)
 	registerMetrics(options.Port.Metrics, cache)
 	return n, nil
 }
@@ -139,7 +143,7 @@ func (n *Node) Monitor(trouble func() error) status.Node {
 	node := status.Node{
 		Self: n.options.Replica.Options().Self, Replica: n.Replica.Node, Exchange: n.Exchange,
 		Trouble: func() error {
-			return errors.Join(n.troubleWithLostRows(), n.Cache.Trouble(), trouble(), n.options.Port.Trouble())
+			return errors.Join(n.memory.trouble(), n.troubleWithLostRows(), n.Cache.Trouble(), trouble(), n.options.Port.Trouble())
 		},
 	}
 	n.options.Port.Metrics.MustRegister(node.Gauges(n.options.Port.Ready)...)
@@ -150,6 +154,9 @@ func (n *Node) Monitor(trouble func() error) status.Node {
 func (n *Node) Ready() error {
 	if err := n.unreadMarks.Load(); err != nil {
 		return *err
+	}
+	if !n.loaded.Load() && n.memory.room.Short() {
+		return errNoRoomToLoad
 	}
 	if !n.loaded.Load() {
 		return errLoading
@@ -163,6 +170,11 @@ func (n *Node) Ready() error {
 // Run loads the checkpoints, and only then connects, so that peers send no
 // more than the disk lacks. When ctx ends it disconnects and saves what has changed.
 func (n *Node) Run(ctx context.Context) error {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	watching.Go(func() { n.watchMemory(ctx) })
 	n.load(ctx)
 	if ctx.Err() != nil {
 		return nil
