@@ -148,12 +148,7 @@ func TestAFillThatIsCutOffEveryFewSecondsEnds(t *testing.T) {
 		if w.run(3*time.Second, train); cuts == 6 {
 			w.fatalf("the host has %d of %d rows after %d cuts", host.rowsHeld(), rows, cuts)
 		}
-		for _, c := range slices.Clone(w.connections) {
-			if c.ends[0].node == host || c.ends[1].node == host {
-				w.hangUp(c, 0, true)
-				w.hangUp(c, 1, true)
-			}
-		}
+		w.cutOff(host)
 	}
 	t.Log(cuts, w.now-began, w.awaitRestored(10*bound, []*node{host}, train))
 	w.startAllAndConverge()
@@ -173,4 +168,27 @@ func TestARelayKeepsUpWhileItFillsItsHostsAndTheFillsEnd(t *testing.T) {
 		w.wipe(host.Name)
 	}
 	t.Log(w.awaitRestored(50*bound, crashed, train, func() { w.expectReady(kept) }))
+}
+
+// The host's card carries a tenth of what the writes would take raw, which is less than their blocks take. But they are of few rows.
+func TestAFillEndsOnACardThatIsThinnerThanTheBlocks(t *testing.T) {
+	t.Parallel()
+	w, train, _, rawRate := newFillWorld(t, 1600, 2)
+	host := w.named("east-host-0")
+	w.localRate = rawRate / 10
+	w.wipe(host.Name)
+	w.run(5*time.Second, train)
+	w.cutOff(host)
+	t.Log(w.awaitRestored(20*bound, []*node{host}, train))
+	w.startAllAndConverge()
+}
+
+// cutOff resets a node's connections.
+func (w *world) cutOff(n *node) {
+	for _, c := range slices.Clone(w.connections) {
+		if c.ends[0].node == n || c.ends[1].node == n {
+			w.hangUp(c, 0, true)
+			w.hangUp(c, 1, true)
+		}
+	}
 }

@@ -11,8 +11,7 @@ const (
 // yield reports whether a turn must send nothing, because the sender's own intake is behind and this session is much work.
 // One that has a long backlog also stops forwarding, since its bases would be made as each block is taken in.
 func (s *Sender) yield(now time.Duration, pace *Pace) bool {
-	isLong := s.feed.pendingBytes() > s.feed.partition.tailLimit()/4
-	if pace.Yields && len(s.outbox) == 0 && (isLong || s.Filling() || s.FindingGaps()) {
+	if pace.Yields && len(s.outbox) == 0 && (s.hasLongBacklog() || s.Filling() || s.FindingGaps()) {
 		if s.forwarding == forwarding {
 			s.stopForwarding(now)
 		}

@@ -36,7 +36,7 @@ const (
 	fillShare  = 16
 	leastFills = 2
 	// overtakeAfter is how long a relay has nothing to fill before it is asked for the partitions that
-	// others are filling overtakeTimes more slowly than it did. That costs some rows twice, but a relay that has stalled holds nobody up.
+	// others are filling overtakeTimes more slowly than it did. So a relay that has stalled holds nobody up.
 	overtakeAfter = 2 * time.Second
 	overtakeTimes = 8
 )
@@ -48,6 +48,8 @@ type copyFill struct {
 	session *replica.Inbound
 	// streams says that the session has sent its images and compared the rest, so that another fill may have its place.
 	streams bool
+	// tooSlow is the relay that the fill has been taken from, or nil.
+	tooSlow *replica.Peer
 	// pace measures the session's rows.
 	pace pace
 	// connected is the copy's relays as of the last tick, the one that imports first.
@@ -84,8 +86,8 @@ func (c *hostCopy) tickFill(now time.Duration, peers []*replica.Peer) bool {
 		f.pace.observe(now, c.Partition.Changed)
 		f.streams = f.session.Receiver.State() >= feed.Streaming
 		switch broken := !slices.Contains(c.Inbound, f.session); {
-		case broken && !f.streams && c.Partition.Changed > f.pace.first:
-			*f = copyFill{state: awaitingFill}
+		case broken && !f.streams && (c.Partition.Changed > f.pace.first || f.session.Peer.Closed()):
+			*f = copyFill{state: awaitingFill, tooSlow: f.tooSlow}
 		case broken || f.session.Receiver.State() == feed.CaughtUp || f.streams && f.session.Peer.Offered().Imports(c.ID) || c.Restored():
 			*f = copyFill{state: filled}
 		}
@@ -95,6 +97,9 @@ func (c *hostCopy) tickFill(now time.Duration, peers []*replica.Peer) bool {
 	}
 	f.connected = slices.DeleteFunc(slices.Clone(peers), func(peer *replica.Peer) bool { return !c.IsHolder(peer) })
 	rank := func(peer *replica.Peer) int {
+		if peer == f.tooSlow {
+			return len(peers)
+		}
 		if peer.Offered().Imports(c.ID) {
 			return -1
 		}
@@ -135,9 +140,22 @@ func (f *filler) tick(now time.Duration, node *Node) {
 			return f.idle(now, relay) && overtakeTimes*c.fill.pace.bytesPerSecond <= f.fastest[relay.Remote.Name]
 		}
 		if c.fill.state == filling && slices.ContainsFunc(c.fill.connected, overtakes) {
-			c.fill = copyFill{state: filled}
+			c.overtake()
 		}
 	}
+}
+
+// overtake moves a fill that can be resumed to another relay, once. Any other copy keeps its session, and may have a second.
+func (c *hostCopy) overtake() {
+	c.Lock()
+	defer c.Unlock()
+	slow := c.fill.session
+	if c.fill.tooSlow != nil || c.fill.streams || c.Partition.Rows.Frontier > 0 || !slices.Contains(c.Inbound, slow) {
+		c.fill = copyFill{state: filled}
+		return
+	}
+	slow.Unsubscribe()
+	c.fill = copyFill{state: awaitingFill, tooSlow: slow.Peer}
 }
 
 func (f *filler) idle(now time.Duration, relay *replica.Peer) bool {
