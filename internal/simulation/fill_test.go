@@ -123,7 +123,7 @@ func TestAFillEndsThoughItLastsFiveTimesTheSpanOfTheLog(t *testing.T) {
 	if took := w.now - began; took < 5*logSpan {
 		t.Fatalf("the rows came in %v, and the log may span %v", took, logSpan)
 	}
-	t.Log(w.now-began, logSpan, w.awaitRestored(25*logSpan, []*node{host}, train))
+	w.awaitRestored(25*logSpan, []*node{host}, train)
 	w.startAllAndConverge()
 }
 
@@ -143,14 +143,13 @@ func TestAFillThatIsCutOffEveryFewSecondsEnds(t *testing.T) {
 	host := w.named("east-host-0")
 	w.localRate, w.localRowBytes = rawRate, 0
 	w.wipe(host.Name)
-	cuts, began := 0, w.now
-	for ; host.rowsHeld() < rows*8/10; cuts++ {
+	for cuts := 0; host.rowsHeld() < rows*8/10; cuts++ {
 		if w.run(3*time.Second, train); cuts == 6 {
 			w.fatalf("the host has %d of %d rows after %d cuts", host.rowsHeld(), rows, cuts)
 		}
 		w.cutOff(host)
 	}
-	t.Log(cuts, w.now-began, w.awaitRestored(10*bound, []*node{host}, train))
+	w.awaitRestored(10*bound, []*node{host}, train)
 	w.startAllAndConverge()
 }
 
@@ -167,7 +166,7 @@ func TestARelayKeepsUpWhileItFillsItsHostsAndTheFillsEnd(t *testing.T) {
 	for _, host := range crashed {
 		w.wipe(host.Name)
 	}
-	t.Log(w.awaitRestored(50*bound, crashed, train, func() { w.expectReady(kept) }))
+	w.awaitRestored(50*bound, crashed, train, func() { w.expectReady(kept) })
 }
 
 // The host's card carries a tenth of what the writes would take raw, which is less than their blocks take. But they are of few rows.
@@ -179,7 +178,17 @@ func TestAFillEndsOnACardThatIsThinnerThanTheBlocks(t *testing.T) {
 	w.wipe(host.Name)
 	w.run(5*time.Second, train)
 	w.cutOff(host)
-	t.Log(w.awaitRestored(20*bound, []*node{host}, train))
+	w.awaitRestored(20*bound, []*node{host}, train)
+	const round = 16 * time.Second // of all the rows, raw
+	var oldest time.Duration
+	w.run(2*time.Minute, train, func() {
+		for c := range host.replica.Copies {
+			oldest = max(oldest, c.Age(w.clock(host)))
+		}
+	})
+	if oldest > 3*round {
+		t.Errorf("the host's frontier got %v old", oldest)
+	}
 	w.startAllAndConverge()
 }
 

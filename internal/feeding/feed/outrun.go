@@ -2,19 +2,25 @@ package feed
 
 import "time"
 
-// Blocks go ahead of a backlog. So on a connection that cannot even carry the blocks, a long backlog would hardly move, and the
+// Blocks go ahead of all else. So on a connection that cannot even carry the blocks, a comparison or a long backlog would hardly move, and the
 // receiver's frontier would stand still with it. Raw rows merge while they wait, so a round of them ends however fast they change.
 
-// stopOutrun follows each logged block. A session with a long backlog that has also fallen far behind the log stops forwarding,
+// stopOutrun follows each logged block. A session in either state that has also fallen far behind the log stops forwarding,
 // and sends every row that it then lacks raw, before it tries again.
 func (p *Partition) stopOutrun(now time.Duration) {
 	log, limit := &p.log, p.tailLimit()
 	for i := len(log.readers) - 1; i >= 0; i-- {
-		if s := log.readers[i]; s.hasLongBacklog() && log.SizeFrom(s.cursor.Unacknowledged).Memory > limit {
+		s := log.readers[i]
+		if waits := s.hasLongBacklog() || s.Comparing() && !s.rejoined; waits && log.SizeFrom(s.cursor.Unacknowledged).Memory > limit {
 			s.stopForwarding(now)
 			s.rawUntil = p.Rows.Frontier
 		}
 	}
+}
+
+// Outrun reports whether the session is in such a round.
+func (s *Sender) Outrun() bool {
+	return s.rawUntil > 0 && (s.Comparing() || s.feed.Frontier() < s.rawUntil)
 }
 
 func (s *Sender) hasLongBacklog() bool { return s.feed.pendingBytes() > s.feed.partition.tailLimit()/4 }

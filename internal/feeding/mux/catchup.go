@@ -46,6 +46,8 @@ const (
 	FindingGaps
 	// Filling: it sends the rows of a receiver that has just started, which serves nothing until that is over.
 	Filling
+	// Outrun: blocks have left it no room for its backlog, so it sends a round of raw rows. Those of the other streams must leave it some.
+	Outrun
 )
 
 // SetStanding records the session's standing. Call it at the end of each turn.
@@ -68,7 +70,7 @@ func (s *Stream) wait() uint64 {
 	if !s.hadTurn {
 		return evenWait >> LateSteps
 	}
-	if s.standing == Forwarding || s.standing == FindingGaps || s.conn.favoured == s {
+	if s.standing == Forwarding || s.standing == FindingGaps || s.standing == Outrun || s.conn.favoured == s {
 		return favouredWait
 	}
 	if s.standing == Filling {

@@ -388,6 +388,8 @@ func (out *Outbound) standing(turn mux.Turn) mux.Standing {
 	switch {
 	case out.Sender.Filling():
 		return mux.Filling
+	case out.Sender.Outrun():
+		return mux.Outrun
 	case out.Sender.FindingGaps():
 		return mux.FindingGaps
 	case turn.Pace.Favoured && out.Sender.CatchingUp():
