@@ -190,6 +190,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The lab's fault scenarios, after the fixes](fault-scenarios-after-the-fixes.md)
 - [The benchmarks](runs-of-the-benchmarks.md)
 - [The cost of a row and of a mirrored step, old beside new](runs-of-cost.md)
+- [Images, and fills that resume](images-and-fills-that-resume.md)
+- [Surveying a table in the order of its memory](surveying-by-slot.md)
 - [A benchmark in the shape of one shard](the-shard-benchmark.md), with the figures that later work is measured against
 - [The same TLS and shards for Redis and Valkey](a-fair-peer.md)
 - [A host and its lookups](runs-of-a-host.md)

@@ -1,6 +1,6 @@
 # On busy cores sound nodes are found sick in turn, and some sick ones never are
 
-**Open.**
+**Fixed in part.** No relay is found sick for being busy, or for its sender's slowness. One with a slow card is still missed while its way back is full.
 
 **Found by** a model that read the journal for known faults.
 
@@ -8,9 +8,18 @@
 
 **Cause.** The judges go by what a connection carries, which busy cores and a full way back lower too.
 
-**What was tried, and what is left.** One missed verdict was made to repeat, on the judge alone. The false verdicts on busy cores were not, and the lab was not played again.
+- A sender counted against the relay all the time in which rows waited and the budget had room, even if it was itself waiting for a core or a lock. An idle sibling is sent padding, which costs nothing to make, so it was always a witness.
+- Being short of CPU was an excuse only if the sibling was short too. One with less to do is not, until it is given the work.
 
-Counting a relay as sick when its sibling has a full way back too, and still keeps up, would pass the test. It was not built: a relay that has only lost its lease looks the same,
-and false verdicts there were [the worse bug](262-narrow-way-back.md).
+**Fix.** The budget counts the time in which the kernel had nothing to send and the network would have taken more. The judge leaves that out, also from the wait for an echo. A relay's own `SlowToSend` still counts it.
+And a relay that is short of CPU says how many cores it keeps busy. If its sibling uses no more, and it does not wait for a core four times as long, it is only busy. Then only lost packets, pauses and total cuts count.
 
-**Test.** `TestARelayWithASlowCardIsFoundSickThoughItsWayBackIsFull` is expected to fail.
+The cores alone were our first rule. But a starved relay that imports every partition passes its sibling few rows, so that one uses even less. Hence the second condition.
+
+**Cost.** A relay whose cores are slower than its sibling's, and as many, looks busy and keeps its work.
+
+**What is left.** Counting a relay as sick when its sibling has a full way back too, and still keeps up, would pass the last test. It was not built: a relay that has only lost its lease looks the same,
+and false verdicts there were [the worse bug](262-narrow-way-back.md). `sick-origin` and `sick-relay` were not played again.
+
+**Tests.** `TestARelayThatIsOnlyBusyIsNeverFoundSick`, `TestABusyRelayIsFoundSickForWhatItsWorkDoesNotExplain` and `TestARelayIsNotFoundSickForItsSendersSlowness`, on the judge and its meter alone.
+`TestARelayWithASlowCardIsFoundSickThoughItsWayBackIsFull` is expected to fail.

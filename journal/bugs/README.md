@@ -212,7 +212,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 252: [A host that is paused or restarted does not catch up, though its network has room](252-paused-host-never-catches-up.md)
 - 253: [Three relays on a shard flood each other with raw rows](253-three-relays-flood-each-other.md)
 - 254: [A paced load runs unpaced when a relay is replaced, and the region refuses](254-paced-load-runs-free-in-a-gap.md)
-- 255: [A relay with little CPU to spare falls behind, and stays there](255-relay-short-of-cpu-stays-behind.md) (open)
+- 255: [A relay with little CPU to spare falls behind, and stays there](255-relay-short-of-cpu-stays-behind.md)
 - 256: [`publish(..., bulk=True)` is not paced, and nor is a salvage](256-bulk-publish-is-not-paced.md)
 - 257: [The pacer gives each region the whole of `egress`](257-pacer-gives-each-region-the-egress.md)
 - 258: [One model's layer, or its use of the origin's CPU, starves another model](258-one-model-starves-another.md)
@@ -224,7 +224,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 264: [A mesh refuses while a region changes its relays](264-mesh-refuses-during-a-change-of-relays.md)
 - 265: [Short of `feeds.memory`, restarting both relays makes hosts refuse](265-restarts-short-of-feeds-memory.md) (open)
 - 266: [Hosts refuse just after a cut of 8 minutes](266-refusals-just-after-a-cut.md) (fixed in part)
-- 267: [On busy cores sound nodes are found sick in turn, and some sick ones never are](267-verdicts-of-sickness.md) (open)
+- 267: [On busy cores sound nodes are found sick in turn, and some sick ones never are](267-verdicts-of-sickness.md) (fixed in part)
 - 268: [Hosts refuse for a freeze that never was](268-freeze-that-never-was.md) (fixed in part)
 - 269: [`shared-egress-storm`, `long-cut` and `restart-behind-relay` miss their limits, and `cost` goes stale for 10 s](269-lab-scenarios-miss-their-limits.md) (open)
 - 270: [A relay whose disk hangs does not take up a new model](270-hung-disk-and-a-new-model.md)
