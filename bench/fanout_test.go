@@ -24,12 +24,6 @@ func BenchmarkFanOut(b *testing.B) {
 	r := startFanOut(b)
 	names, servers := []string{"LookupMany", "recycling"}, []lookUp{r.lookUp, r.lookUpRecycling}
 	names, servers = append(names, "LookupInto"), append(servers, r.lookUpInto())
-	into := r.lookUpInto()
-	names, servers = append(names, "inline"), append(servers, func(ctx context.Context, queries []client.Query) (func(t, i int) []byte, error) {
-		client.InlineAll = true
-		defer func() { client.InlineAll = false }()
-		return into(ctx, queries)
-	})
 	took, cpu := make([][]float64, len(servers)), make([]time.Duration, len(servers))
 	for range *turns {
 		for s, server := range servers {
@@ -48,7 +42,7 @@ func BenchmarkFanOut(b *testing.B) {
 	var slowest []float64
 	for _, host := range r.Hosts[:min(6, len(r.Hosts))] {
 		must(b, host.Signal(syscall.SIGSTOP))
-		slowest = append(slowest, slices.Max(timeRequests(b, servers[2], time.Second)))
+		slowest = append(slowest, slices.Max(timeRequests(b, servers[len(servers)-1], time.Second)))
 		must(b, host.Signal(syscall.SIGCONT))
 		timeRequests(b, r.lookUpRecycling, 1500*time.Millisecond)
 	}

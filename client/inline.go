@@ -17,9 +17,6 @@ const (
 	maxInlineWait = 5 * time.Millisecond
 )
 
-// InlineAll is an experiment: the calling goroutine makes the first calls of large lookups too.
-var InlineAll bool
-
 // isSmall reports whether a lookup's first calls should be inline.
 func (all results) isSmall() bool {
 	bytes := 0
@@ -29,16 +26,13 @@ func (all results) isSmall() bool {
 		}
 		bytes += len(rows.IDs) * rows.Table.Width()
 	}
-	return bytes <= maxInlineBytes || InlineAll
+	return bytes <= maxInlineBytes
 }
 
 // awaitInline takes the inline calls' answers, and gives goroutines to those that are late.
 // It stops well before the hedge delay, or one stalled host would make those after it seem slow too.
 func (l *lookup) awaitInline(ctx context.Context) {
 	patience := min(l.hedgeDelay.wait()/4, maxInlineWait)
-	if InlineAll {
-		patience = l.hedgeDelay.wait() * 3 / 4
-	}
 	for _, r := range l.inline {
 		if !r.call.Await(r.sent.Add(patience/2), r.sent.Add(patience)) {
 			l.inBackground(ctx, r, r.call.finish)
