@@ -7,7 +7,7 @@ import (
 
 const (
 	// A request is slow once it has taken slowAfter times as long as is usual.
-	slowAfter = 4
+	slowAfter = 3
 	// usualOver is about how many requests make up what is usual.
 	usualOver = 32
 	// denseHedge lengthens the wait for dense layers, which are slow by being large.

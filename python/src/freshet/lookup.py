@@ -55,7 +55,7 @@ class HedgeDelay:
 
     def wait(self, heft: int, left: float = math.inf) -> float:
         """A heavy call gets longer, but not so much of the seconds left that no other copy could answer."""
-        light = max(self.least, 4 * self.usual)
+        light = max(self.least, 3 * self.usual)
         return max(light, min(heft * light, left / 3))
 
     def learn(self, took: float, heft: int) -> None:
