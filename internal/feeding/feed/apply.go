@@ -85,7 +85,7 @@ func (r *Receiver) apply(context Context, table *rowset.Table, arrived arrivedRo
 	for i := range recoded {
 		p.Rows.CheckLeaving(table, recoded[i].Row)
 	}
-	p.finishLogging(context.Now, arrival.block, len(rows))
+	p.finishLogging(context, arrival.block, len(rows))
 	arrived.check(p, table, ceiling)
 	if repair == nil {
 		p.gatherRedo(table, arrived, InOneForm(block, false), p.Changed-changed)
