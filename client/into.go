@@ -56,11 +56,12 @@ func (b Buffers) lendTo(all results) error {
 	if len(b.Values) < bytes || len(b.Versions) < count || len(b.Found) < count || b.Answered != nil && len(b.Answered) < count {
 		return fmt.Errorf("the buffers are too short: give %d bytes of Values, and %d entries of each other column", bytes, count)
 	}
+	values, versions, found := b.Values, b.Versions, b.Found
 	for _, rows := range all {
 		count, bytes := len(rows.IDs), len(rows.IDs)*rows.Table.Width()
-		rows.Values, b.Values = b.Values[:bytes:bytes], b.Values[bytes:]
-		rows.Versions, b.Versions = b.Versions[:count:count], b.Versions[count:]
-		rows.Found, b.Found = b.Found[:count:count], b.Found[count:]
+		rows.Values, values = values[:bytes:bytes], values[bytes:]
+		rows.Versions, versions = versions[:count:count], versions[count:]
+		rows.Found, found = found[:count:count], found[count:]
 		rows.isLent = true
 	}
 	return nil

@@ -147,6 +147,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Getting back onto shared blocks](getting-back-onto-shared-blocks.md)
 - [Entries that give way](entries-that-give-way.md)
 - [The client waits 20 ms, unless every host is slow](when-a-host-stalls.md)
+- [An overload of lookups ends when its cause does](overload-ends-with-its-cause.md)
+- [A cheaper lookup: what was built, and what was left out](a-cheaper-lookup.md)
 
 **Python**
 

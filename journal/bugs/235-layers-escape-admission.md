@@ -6,6 +6,8 @@
 
 **Fix.** That of [232](232-repeated-layer.md).
 
+On 32 cores a host still grew by up to 2.8 GB, since idle, evicted and dead buffers were not counted. [They now are](../overload-ends-with-its-cause.md#memory).
+
 **Cost.** Nothing more.
 
-**Test.** `TestARefusedLookupWithALayerTakesNoMemoryForItsRows`.
+**Test.** `TestARefusedLookupWithALayerTakesNoMemoryForItsRows`, and `TestBuffersOfEvictedClientsCountUntilTheyAreCollected`.

@@ -1,0 +1,58 @@
+# A cheaper lookup: what was built, and what was left out
+
+**The problem.** A request of 26 × 512 ids over 24 shards cost a Go ranker 6 to 8 ms of CPU, where a bare TLS echo needs 2.1 to 2.8. A host took about 600 ns a row, against a floor of about 260:
+65 for the index and the row, 22 for both checksums, 62 for AES-GCM and 110 for the kernel. That roofline is 3.9 million rows for each CPU second.
+The goals were 0.7 of the client's CPU, and 2, 1.45 and 0.85 times Redis at 554, 100 and 10 rows a call. **Neither is met,** except the first against a caller that recycles nothing, and that only nearly.
+
+## The client
+
+`go test ./bench -run '^$' -bench FanOut -benchtime 1x`, with the client and 53 nodes on three cores of a busy machine. Cells are CPU and median, in ms. Compare within a row, whose contenders took turns.
+
+| | `LookupMany` | with `Recycle` | `LookupInto` | that, inline |
+|---|---|---|---|---|
+| `b66370e3` | 9.1, 11.1 | 7.1, 10.1 | | |
+| now | 8.8, 14.2 | 6.9, 13.1 | 6.4, 13.3 | |
+| again | 9.2, 11.9 | 7.3, 11.7 | 7.0, 11.8 | |
+| again | 8.8, 9.7 | 6.8, 8.9 | 6.8, 9.2 | 6.1, 11.2 |
+
+- `LookupInto` takes 0.73 to 0.78 of `LookupMany`'s CPU, and hardly less than with `Recycle`. It is the same lookup with the caller's columns, so a failure costs only the rows concerned. A spike had a second path, which began again after any failure.
+  Its columns hold no pointers, and only the calling goroutine writes to them, so a C library can wrap it with start, wait and cancel.
+- Keeping a lookup's bookkeeping for the next removes half a megabyte of garbage. Its gain is lost in the noise above.
+- Reading all answers on the calling goroutine (`50872af6`, removed) saves a tenth of the CPU, and makes the median a fifth worse.
+- Leaving rows in the order of their arrival, with an index, saved a further fifth in the spike. It is not built, since a hedged call would write into the caller's memory after the lookup had returned. It is the next thing to try.
+
+## The host
+
+A lookup reads the boot clock four times less, and wakes a second thread only from 2,048 rows on, where it did from 512. The spike of the latter gained 1.14 to 1.28 for one caller on two cores. That was not measured again.
+With 16 callers, `freshet-lab serve --parts cost` on three shared cores shows no gain, since the turns and the timeouts are new costs:
+
+| million rows for each CPU second | Redis | before | now |
+|---|---|---|---|
+| 100 rows a call | 1.01, 1.03 | 1.26, 1.29 | 1.26, 1.24 |
+| 5,000, lending the oldest idle buffer | 0.95, 1.01 | 1.61, 1.87 | 1.52, 1.68 |
+| 5,000, lending the newest | 1.32, 1.41 | not run | 2.20, 2.59 |
+
+The second row is a loss of 6 to 10%. The third is from a quieter run, and its 1.67 and 1.84 times Redis are back at the earlier 1.70 and 1.85.
+
+**Not built: copying 128 rows, hashing them together, and then checking the copy.** Its spike gained 1.13 to 1.17, but only on amd64, and its rare path copied a row after checking it, which leaves a gap for a flipped bit.
+A portable way is to compare the copy with the stored row after hashing it, and then check the stored row. In a profile, about a fifth of a host's time is in the calls that are made for each row, their waits for memory included.
+
+## Dense layers
+
+An idle `Ranker` with 10 million weights pulled 146 Mbit/s to learn that nothing had changed. A request can now name a version, up to which layers come without their values.
+The answer's checksum does not cover that version, so clients check that no newer layer is empty. The host still checks the stored layer, since its checksum also guards the version.
+
+## Left out
+
+These rest on spikes and arithmetic from `cce6a6c3`.
+
+| idea | why not |
+|---|---|
+| A clock with no system call | It gains 1.10 to 1.15 at ten rows. But it stops while a machine is suspended, so a host could serve past the bound |
+| Pooling on hosts | On 24 shards, bags of 10 to 20 ids shrink by 2 to 7%, and those of MLPerf's DLRMv2 by 27%, since each shard returns an fp32 sum. Hosts still read every row, and rankers lose exact scores. Think again for bags of 100 or more |
+| A cache in clients | A gigabyte would hit 10 to 26% of the reference workload's reads, and its hottest rows also change most. Entries would have to end by `good_for`, go by release, and be reported to hosts as reads. Build it once a user's trace shows 50% |
+| Shared memory | A machine has a 24th of the rows, so it saves at most 4%, and 23 calls remain |
+| The Redis protocol | A spike answered `MGET` at 0.8 of the usual rate. But Redis Cluster allows one slot for each command, so 13,312 keys become about 9,100 commands. Callers would also lose `good_for`, versions, checksums and hedging |
+| Python on a Go library | It halves Python's CPU. But a child that was forked after the library had been loaded hung, 20 times of 20 |
+
+A C library for other languages is still to be built.
