@@ -52,7 +52,7 @@ Reading, decoding and checking messages is now 9% of the origin's CPU. Applying 
 
 **The full `crowd` has no figure yet.** On a new machine of 32 cores, with `warm_memory` cut from 20 to 6 to save time, four runs were stopped by a time limit of 70 to 100 s during their last checks,
 and before they had printed one: two of this code with 432 trainers, one with 1,024, and one of the reference. This code had the publishers' queues too. In all four the cores were 87 to 90% busy.
-That may be the [collapse on new memory](benchmarks-in-the-targets-shape.md#a-new-machines-memory), in which case epochs do not end it. Run it unchanged, and profile it if it collapses.
+That may be the [collapse on new memory](benchmarks-in-the-targets-shape.md#a-new-machines-memory), in which case epochs do not end it. [Bug 840](bugs/840-overload-on-shared-cores.md) has the profile of a smaller one.
 
 **Nor has `IntakeOpen` in the full shape.** Two runs there gave no output within 55 s, which included starting 312 nodes.
 With 512 trainers, 12 nodes and 48 groups on six busy cores, all opened in 8.3 and 8.9 s, and no leader was lost. That shape was not run before the change.

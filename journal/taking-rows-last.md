@@ -17,6 +17,8 @@ Those who wait stand in one line for each model. A request whose stream has ende
 
 The node cannot keep a queue from forming in gRPC's buffers, where requests grow old and expire. That takes a window in the client.
 
+**Turns do nothing where threads wait in the kernel's queue and not in Go's,** as when several busy processes share several cores. That is [bug 840](bugs/840-overload-on-shared-cores.md).
+
 ## Measured
 
 One run each, on a busy virtual machine, with no violation. The earlier figures are of `cce6a6c3`, from other hours.
