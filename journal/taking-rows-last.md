@@ -38,4 +38,4 @@ The earlier rate left out most of the feeding. Publishes waited for up to 24 s, 
 A share over 1 is possible because a backlog comes in larger batches. The machine's speed also drifts.
 
 **The run still fails,** on one `no_leader`. No node was found sick and no leader was lost, but a node handed a group over twice in the burst, because the same work had taken it 2.1 times as long as its peers on the same core.
-Status probably saw one of those handovers. That is not proved. The remedy would be a stricter test for shedding, or a status that does not call a handover critical.
+Status probably saw one of those handovers. That is not proved. Shedding among busy nodes has since been made stricter, and the scenario has not been run again.
