@@ -79,6 +79,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Regions and links change without a restart](regions-without-a-restart.md)
 - [A sick origin node judges itself](a-sick-origin-node.md)
 - [A slow origin machine](a-slow-origin-machine.md)
+- [A slow node delays only its own rows](queues-for-each-node.md)
 - [An overtaken row never lands](late-writes.md)
 - [Room to rebuild the path of a row](room-for-the-data-path.md)
 - [Retries, order and fences are decided when an entry is applied](safe-retries.md)
@@ -149,6 +150,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Getting back onto shared blocks](getting-back-onto-shared-blocks.md)
 - [Entries that give way](entries-that-give-way.md)
 - [The client waits 20 ms, unless every host is slow](when-a-host-stalls.md)
+- [An overload of lookups ends when its cause does](overload-ends-with-its-cause.md)
+- [A cheaper lookup: what was built, and what was left out](a-cheaper-lookup.md)
 
 **Python**
 
@@ -192,6 +195,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The lab's fault scenarios, after the fixes](fault-scenarios-after-the-fixes.md)
 - [The benchmarks](runs-of-the-benchmarks.md)
 - [The cost of a row and of a mirrored step, old beside new](runs-of-cost.md)
+- [Images, and fills that resume](images-and-fills-that-resume.md)
+- [Surveying a table in the order of its memory](surveying-by-slot.md)
 - [A benchmark in the shape of one shard](the-shard-benchmark.md), with the figures that later work is measured against
 - [The same TLS and shards for Redis and Valkey](a-fair-peer.md)
 - [A host and its lookups](runs-of-a-host.md)

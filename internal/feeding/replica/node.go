@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/freeze"
+	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -70,6 +71,7 @@ type Node struct {
 	sealing   sealing
 	sent      sentRows
 	traffic   Traffic
+	ration    mux.Ration
 	// canQuarantine says that the driver has called KeepLostRows.
 	canQuarantine atomic.Bool
 	// suspectsLossUntil is a little after some copy last had a sign that the origin has lost its rows.
@@ -143,6 +145,9 @@ func (n *Node) CloseCopy(id partition.CopyID) {
 
 // SetSpareMemory says how much more memory the process can take. Its feeds keep within that.
 func (n *Node) SetSpareMemory(bytes int64) { n.memory.SetSpare(bytes) }
+
+// SetCores says how many the process may use. While its intake is behind, a quarter of them may go to catching receivers up.
+func (n *Node) SetCores(cores int) { n.ration.SetPlaces(cores / 4) }
 
 // Close frees every copy.
 func (n *Node) Close() {
