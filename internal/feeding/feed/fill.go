@@ -38,6 +38,8 @@ type fill struct {
 	// images is the tables' keys that are still to be sent whole. The last goes first.
 	images []image
 	above  row.Version
+	// changedAbove is the sender's frontier when the session began. No older row can have changed since.
+	changedAbove row.Version
 	// next is the key to go on from, in the table that is being compared.
 	next row.Key
 }
@@ -112,7 +114,7 @@ func (s *Sender) grantFill(request *wire.Subscribe) {
 		return
 	}
 	c := s.opening
-	c.fill = &fill{above: above}
+	c.fill = &fill{above: above, changedAbove: s.feed.partition.Rows.Frontier}
 	for i := range c.todo {
 		if whole := &c.todo[i]; !whole.table.ID().Dense() {
 			whole.unfilled, whole.lastFilled = whole.end, math.MaxUint64
@@ -199,36 +201,38 @@ func mostFillRows(table *rowset.Table, pace Pace) int {
 
 // gather puts in scratch the rows from first to last that are above a version, and believes that the receiver has them.
 // It stops short of the first row for which enough is true, and then returns that row's key.
+// It checks the rows that it passes over, and leaves the others to appendGathered.
 func (s *Sender) gather(now time.Duration, table *rowset.Table, first, last row.Key, above row.Version, scratch *Scratch,
 	enough func(key row.Key, scanned int) bool,
 ) (next row.Key, more bool) {
 	f, rows := s.feed, s.feed.partition.Rows
-	scratch.changes = scratch.changes[:0]
+	scratch.changes, scratch.slots = scratch.changes[:0], scratch.slots[:0]
 	scanned := 0
 	for slot := range table.Scan(first, last) {
-		r := rows.Read(table, slot)
-		if rows.Damaged() {
-			scratch.changes = scratch.changes[:0]
-			break
-		}
+		r := table.Row(slot)
 		if enough(r.Key, scanned) {
-			return r.Key, true
+			return rows.Read(table, slot).Key, true
 		}
 		scanned++
 		// A tombstone below the horizon says no more than absence does; see reconcile.
 		if r.Version <= above || r.Deleted() && r.Version <= rows.Horizon {
+			rows.Read(table, slot)
 			continue
 		}
-		scratch.changes = append(scratch.changes, coding.Change{Row: r})
-		if f.backlog.Len() > 0 { // it may have changed since the session began
+		scratch.changes, scratch.slots = append(scratch.changes, coding.Change{Row: r}), append(scratch.slots, slot)
+		if r.Version > s.opening.fill.changedAbove {
 			f.delivered(now, refOf(table, slot), scope{}.holding(r))
 		}
 	}
 	return 0, false
 }
 
+// appendGathered checks each row only once the block has its checksum, so that no bit can flip in between unnoticed.
 func (s *Sender) appendGathered(table *rowset.Table, scratch *Scratch, out []*wire.Message) []*wire.Message {
-	block := s.encode(table.ID(), scratch)
+	block := s.encodeUnchecked(table.ID(), scratch)
+	for i, slot := range scratch.slots {
+		s.feed.partition.Rows.CheckLeavingAt(table, slot, &scratch.changes[i].Row)
+	}
 	block.TableRows = uint32(table.Len())
 	s.sent++
 	return append(out, &wire.Message{Body: &wire.Message_Rows{Rows: block}})

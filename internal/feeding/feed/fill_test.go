@@ -195,6 +195,26 @@ func TestASendersWordOnItsSizeCannotMakeAReceiverTakeMuchMemory(t *testing.T) {
 	}
 }
 
+func TestAFillNoticesABitThatHasFlippedInAnyRow(t *testing.T) {
+	for id := range uint64(20) {
+		p := newDeltaPair(t)
+		p.train(p.from, 0, 1, 0.1)
+		p.from.Rows.Advance(1)
+		table := p.from.Rows.Table(deltaTable)
+		slot, _ := table.Find(deltaTable.Key(id))
+		table.Row(slot).Value[id] ^= 1
+		receiver, request := p.to.Subscribe()
+		receiver.AskForFill(request)
+		sender := p.from.NewFeed(Options{Policy: priority.OldestFirst, Eager: true}).Open(0, request)
+		for sender.opening.hasImages() {
+			sender.Next(0, Pace{Bytes: 16 << 10}, new(Scratch), nil)
+		}
+		if !p.from.Rows.Damaged() {
+			t.Errorf("row %d left in an image", id)
+		}
+	}
+}
+
 func BenchmarkImage(b *testing.B) {
 	const rows = 2 << 20
 	from, value := newPartition(b), make([]byte, deltaTable.Width())
