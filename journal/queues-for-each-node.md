@@ -38,7 +38,7 @@ The signs are those of [a slow machine](a-slow-origin-machine.md): a queue, and 
 The judge's step of a second is too coarse for that, and the node now glances four times a second. Its peers' reports can then be older than a burst that has hit them all, so a node says at once when its publishes begin to queue, and sheds no sooner than the next glance.
 
 **A wrong guess:** that 2.8 times as slow would be enough among nodes that are all short of CPU. In one run of `origin-overload`, where three equal nodes share a core, groups were shed three times, on samples of up to 4.4 times.
-The limit there is now 7. The slow node of `slow-origin` showed at least 5.6, and twice that if its peers counted as short of CPU. Neither scenario has been run again since.
+The limit there is now 7. The slow node of `slow-origin` showed at least 5.6, and twice that if its peers counted as short of CPU. `origin-overload` has not been run again since.
 
 A node whose cores are full now leaves messages unread, so the wait from an entry's proposal would miss its queue. A publish's time therefore runs from its sending, which the request's lifetime gives on the node's own clock.
 A client can overstate that, but cannot make the node's work look slow.
@@ -62,6 +62,8 @@ That commit is from before the origin's epochs, and before a publish's time ran 
 
 The slow node shed its two groups about 0.6 s apart, and was found sick 1 to 2 s later, since it stayed slow with none. In the run with 541 ms it shed only one before that verdict. The cause was not found. No other node shed a group or was found sick.
 The origin's 3% more CPU was not explained either, and that commit has other changes to the origin too.
+
+The final code, with epochs, passed one run at a quarter of the size on three busy cores, with a p99 of 141 ms and a share of 1.002.
 
 **What the figures mix.** The lab now counts a row when its own group has acknowledged it, where it waited for the whole batch, and its trainers keep 128 batches open where they kept 32. A trainer that only calls `Publish` still waits for the slowest node.
 The queues and the shedding were not measured apart. In a rough version of both, the p99 went from 1,361 ms to 549 with queues alone, to 3,781 with shedding alone, and to 374 with both.

@@ -15,10 +15,9 @@ import (
 
 const (
 	// mostCalls and batchBytes limit what is in flight. The bytes are those of fp32 weights.
-	mostCalls = 32
-	// mostCallsInCrowd is for each trainer of a crowd, which has no timeouts. Its calls stay open while any one node is slow.
-	mostCallsInCrowd = 128
-	batchBytes       = 2 << 20
+	// A call stays open while any one origin node is slow.
+	mostCalls  = 128
+	batchBytes = 2 << 20
 	// publishTimeout and retryPause are real times.
 	publishTimeout = 10 * time.Second
 	retryPause     = 50 * time.Millisecond
@@ -144,11 +143,7 @@ func (o *outbox) oldestQueue() (oldest *queue) {
 func (o *outbox) dispatch(ctx context.Context) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	most := mostCalls
-	if o.waits != nil {
-		most = mostCallsInCrowd
-	}
-	for o.calls < most {
+	for o.calls < mostCalls {
 		q := o.oldestQueue()
 		if q == nil {
 			return
