@@ -32,6 +32,21 @@ A small shard of 2 relays and 2 hosts took 150,000 rows a second, with each desi
 
 A beat of 10 ms has three quarters of the saving in writes that 20 has. Its blocks hold the write lock for about as long as the old ones did.
 
+**On the whole shard both aims were missed, and the comparison is incomplete.** `wide` ran at 600,000 rows a second for 10 s, with 2 million rows and seed 8317, on `bda49b35`, which is from before the relays' kept log.
+The machine had 32 cores, which waited 66 to 288 s for their host in each pair of runs. No run reported a wrong row. The figures of a shard that has fallen behind say little.
+
+| | | host, µs a row | relay | median lag, ms | lookups' p99, ms |
+|---|---|---|---|---|---|
+| everything | held | 1.11 | 5.36 | 37 | 6.9 |
+| everything, again | **did not end in 55 s** | | | | |
+| the link's code in one pass | **fell behind** | 1.80 | 4.26 | 1,184 | 25 |
+| no beat between sites | **fell behind** | 0.93 | 8.56 | 2,170 | 13 |
+| a rest of 4 ms inside the region | **fell behind** | 0.94 | 7.46 | 573 | 11 |
+
+The reference's program would not start behind this commit's stand-in origin, so it has no run here. On [other machines](the-shard-benchmark.md) it held that rate in one run of two, at 1.74 and 5.38.
+Against that, a host takes 0.64 of its CPU and a relay 1.0. The planes' bytes seem to cost a relay what the beat saves. They were kept because a shard has 19 hosts for its 2 relays.
+Larger frames by themselves, the second worker, and the reference's p99 were not measured on the whole shard.
+
 In one package, `BenchmarkReceive` with 4 million rows whose link code is very short (29 bytes), in ns a row. The four ran side by side on a busy machine with AVX-512, twice. Each figure is the best of 12 rounds.
 
 | `b66370e3` | the link's code in one pass | planes | the importer, which also makes the planes |
@@ -58,6 +73,8 @@ The host's 457 is of the version that only prefetched row by row; see below.
 `9d6a8e39` and `bda49b35` have a switch for each design, and the benchmark's figures for lookups and lag. With `FRESHET_TRY=link` they are the design that lost: the link's code in one pass.
 
 ## Next
+
+First run `wide` in turns with the reference on a quiet machine, each with its own benchmark program, and profile a relay that feeds 19 hosts.
 
 Of a host's time in a small shard, two fifths were decoding with the search for bases, a fifth storing, and the rest wake-ups, TLS, the copy that protobuf makes of each block, and its collection.
 Blocks that alias the frame would save about a tenth. The importer spends 0.12 µs on the planes, partly since it widens both rows to float32 in passes of their own.
