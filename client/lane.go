@@ -43,8 +43,9 @@ type part struct {
 	number int
 	// allowed is what it holds of its publisher's allowance; see queue.go.
 	allowed int64
-	// inFlight is how many parts were in flight once its newest copy had been sent.
-	inFlight int
+	// inFlight is how many parts were in flight once its newest copy had been sent, and tripBefore the lane's lastTrip then.
+	inFlight   int
+	tripBefore time.Duration
 	// isProbe marks a part with no rows, which the lane made itself; see in_doubt.go.
 	isProbe bool
 
@@ -107,9 +108,10 @@ type lane struct {
 	timeout time.Duration
 	// roundTrip is how long the last answer took, with its wait behind the parts before it.
 	roundTrip time.Duration
-	// pace sets the window; see window.go. It is that of node.
-	pace pace
-	node *grpc.ClientConn
+	// pace sets the window; see window.go. It is that of node, which took lastTrip for its last answer or expiry.
+	pace     pace
+	lastTrip time.Duration
+	node     *grpc.ClientConn
 	// failedInDoubtUntil is the latest inDoubtUntil of the parts that have left with an error.
 	failedInDoubtUntil time.Duration
 	// lastFailed is the highest sequence among those, and lastAcknowledged the highest that the group has published.
@@ -241,7 +243,7 @@ func (l *lane) stream(ctx context.Context, node *grpc.ClientConn) error {
 	call := l.leaders.Call(ctx, l.group, node, l)
 	l.change(func() {
 		if node != l.node {
-			l.node, l.pace = node, pace{}
+			l.node, l.pace, l.lastTrip = node, pace{}, 0
 		}
 		l.call, l.owedSince = call, leader.Now()
 	})
@@ -317,7 +319,7 @@ func (l *lane) Next() *freshetv1.PublishToGroupRequest {
 		request.After = l.parts[l.sent-1].sequence
 	}
 	l.sent++
-	p.inFlight = l.sent
+	p.inFlight, p.tripBefore = l.sent, l.lastTrip
 	l.sentBytes += len(p.rows.Values)
 	return request
 }
@@ -390,7 +392,7 @@ func (l *lane) Take(received leader.Answer) error {
 	default:
 		l.leaderClock.Hear(answer.Now)
 		l.roundTrip = leader.Now() - l.parts[0].sentAt
-		l.pace = paceShownBy(l.parts[0], l.roundTrip)
+		l.learn(paceShownBy(l.parts[0], l.roundTrip), l.roundTrip)
 		l.remove(0, answer, nil)
 		l.timeout, l.owedSince = 2*l.owedFor(), leader.Now()
 		l.moveOn()
@@ -405,7 +407,8 @@ func (l *lane) hearExpiry(trailer metadata.MD) {
 		l.change(func() {
 			l.timeout = max(l.timeout, 2*l.owedFor())
 			if l.sent > 0 {
-				l.pace = pace{window: leastWindow, roundTrip: leader.Now() - l.parts[0].sentAt}
+				took := leader.Now() - l.parts[0].sentAt
+				l.learn(pace{window: leastWindow, roundTrip: took}, took)
 			}
 		})
 	}

@@ -43,6 +43,8 @@ type lookup struct {
 	failures   []error
 	// deadline is zero if there is none.
 	deadline time.Time
+	// isHasty says that its timeout would be no news of its hosts; see [usualTimeout].
+	isHasty bool
 	// inline is the requests that the calling goroutine has sent itself, which it does while sendsInline is set.
 	inline      []*request
 	sendsInline bool

@@ -104,7 +104,7 @@ func (l *lookup) noteLoad(r *request, now time.Time) {
 
 // noteTimeout counts an unanswered call against its host, if the lookup's time has run out.
 func (l *lookup) noteTimeout(r *request, now time.Time) {
-	if !l.deadline.IsZero() && !now.Before(l.deadline) && l.deadline.Sub(r.sent) >= fairWait {
+	if !l.isHasty && !l.deadline.IsZero() && !now.Before(l.deadline) && l.deadline.Sub(r.sent) >= fairWait {
 		r.host().load.noteOverload(r.sent, now)
 	}
 }

@@ -82,6 +82,27 @@ func TestLookupsThatAreHeldBackAreAnsweredOnceThereIsRoom(t *testing.T) {
 	lookups.Wait()
 }
 
+// The host is idle, and too far away for one lookup in eleven.
+func TestAFewHastyLookupsHoldBackNoOthers(t *testing.T) {
+	reader, _ := readerOf(t, time.Hour, scenarioHost{Fault: "far"})
+	var lookups sync.WaitGroup
+	var failed atomic.Int64
+	for i := range 1100 {
+		time.Sleep(2 * time.Millisecond)
+		lookups.Go(func() {
+			if i%11 == 10 {
+				_ = lookUpWithin(t, reader, farAway/2)
+			} else if lookUpWithin(t, reader, 50*farAway) != nil {
+				failed.Add(1)
+			}
+		})
+	}
+	lookups.Wait()
+	if failed.Load() > 0 {
+		t.Errorf("%d of 1000 patient lookups failed", failed.Load())
+	}
+}
+
 func TestOneStalledHostLeavesTheBudgetForAnyNumberOfHedges(t *testing.T) {
 	reader, _ := readerOf(t, time.Millisecond, scenarioHost{Fault: "stalled"}, scenarioHost{Doubted: true})
 	var lookups sync.WaitGroup

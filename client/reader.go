@@ -42,8 +42,9 @@ type Reader struct {
 
 // connections is what the Readers of one region's releases share.
 type connections struct {
-	routes     atomic.Pointer[routes]
-	hedgeDelay hedgeDelay
+	routes       atomic.Pointer[routes]
+	hedgeDelay   hedgeDelay
+	usualTimeout usualTimeout
 
 	doubt   chan struct{} // asks for an early refresh
 	stop    context.CancelFunc
@@ -199,6 +200,7 @@ func (r *Reader) prepare(queries []Query) (*routes, results, error) {
 }
 
 func (r *Reader) run(ctx context.Context, l *lookup) error {
+	l.isHasty = r.usualTimeout.isHasty(ctx)
 	err := l.run(ctx)
 	// An overloaded host is no news of the routes, and its relays need no more callers.
 	if slices.ContainsFunc(l.failures, func(err error) bool { return !isOverload(err) }) {

@@ -33,6 +33,9 @@ type scenarioHost struct {
 	Fault                string
 }
 
+// farAway is how long a host that is "far" takes for each call, however many it has.
+const farAway = 100 * time.Millisecond
+
 func scenarioTable(name string) Table { return Table{Name: name, Format: FP32, Dimension: 2} }
 
 func scenarioPartition(table string, id uint64) uint32 {
@@ -49,6 +52,12 @@ func (h scenarioHost) answer(ctx context.Context, request *freshetv1.LookupManyR
 	case "stalled":
 		<-ctx.Done()
 		return ctx.Err()
+	case "far":
+		select {
+		case <-time.After(farAway):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	case "moved":
 		response.Region = "asia"
 	}

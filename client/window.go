@@ -22,6 +22,8 @@ const (
 	firstWindow = 4
 	// longestFlight is for how long a window's parts should be in flight. It is far below laneTimeout, and above any usual round trip.
 	longestFlight = 2 * time.Second
+	// mostSlowdown is how many times longer a round trip is expected to be than the one before its part was sent.
+	mostSlowdown = 4
 )
 
 // errNoTime is the error of a part that was given up just before its deadline, and never sent.
@@ -43,6 +45,13 @@ func paceShownBy(p *part, roundTrip time.Duration) pace {
 	window := (time.Duration(p.inFlight)*flight + roundTrip - 1) / max(roundTrip, 1)
 	window = min(max(window, leastWindow), laneSequences)
 	return pace{window: int(window), roundTrip: max(roundTrip, roundTrip*window/time.Duration(p.inFlight))}
+}
+
+// learn takes what the oldest part has shown by its answer or its expiry.
+// One stall makes every part in flight slow, and says nothing of the next ones. So slowness counts only once it has outlasted a flight.
+func (l *lane) learn(shown pace, took time.Duration) {
+	shown.roundTrip = min(shown.roundTrip, mostSlowdown*l.parts[0].tripBefore)
+	l.pace, l.lastTrip = shown, took
 }
 
 // hasRoom reports whether a new part would be within the largest window.

@@ -122,6 +122,8 @@ class Part:
         self.offset = 0
         #: How many parts were in flight once its newest copy had been sent.
         self.in_flight = 0
+        #: How long the lane's last answer or expiry had taken by then.
+        self.trip_before = 0.0
         #: Whether it has ever been on a stream. Some node may then still have it, even if that stream has ended.
         self.was_sent = False
         #: By when every copy that was sent has expired.
@@ -181,6 +183,7 @@ class Lane:
         self._offset = 0  # that of the next part
         self._pace = window.Pace()
         self._paced_by: object = None  # the node
+        self._last_trip = 0.0  # how long its last answer or expiry took
         self._stall_timeout = _STALL_TIMEOUT
         self._owed_since = math.inf  # when the call began to owe its next answer
         self._reading, self._read_at = ClockReading(), time.monotonic()  # the leader's clock, and when that came
@@ -343,7 +346,7 @@ class Lane:
         with self._changed:
             self.call = call
             if call.stream.node is not self._paced_by:
-                self._paced_by, self._pace = call.stream.node, window.Pace()
+                self._paced_by, self._pace, self._last_trip = call.stream.node, window.Pace(), 0.0
             self._offer_parts()
 
     def check_progress(self, call: Call) -> None:
@@ -403,7 +406,7 @@ class Lane:
             part.was_sent = True
             self._set_expiry(part, request)
             self._sent += 1
-            part.in_flight = self._sent
+            part.in_flight, part.trip_before = self._sent, self._last_trip
             self._offer_parts()
         return [request.SerializeToString(), *(part.rows.pieces if part.rows else ())]
 
@@ -427,7 +430,9 @@ class Lane:
                     if clock == self._reading.clock:  # The part was too slow.
                         self._stall_timeout = max(self._stall_timeout, 2 * (time.monotonic() - self._owed_since))
                         if self._sent:
-                            self._pace = window.Pace(window.LEAST_WINDOW, time.monotonic() - self._parts[0].sent_at)
+                            oldest = self._parts[0]
+                            self._last_trip = time.monotonic() - oldest.sent_at
+                            self._pace = window.Pace(window.LEAST_WINDOW, self._last_trip).after(oldest.trip_before)
                     self._reading = ClockReading(clock=clock, milliseconds=milliseconds)
                     self._read_at = time.monotonic()
 
@@ -447,8 +452,9 @@ class Lane:
             self.unavailable = None
             self._sent -= 1
             now = time.monotonic()
-            self._round_trip = now - part.sent_at
-            self._pace = window.Pace.shown_by(part.in_flight, self._round_trip, part.turn.timeout)
+            self._round_trip = self._last_trip = now - part.sent_at
+            shown = window.Pace.shown_by(part.in_flight, self._round_trip, part.turn.timeout)
+            self._pace = shown.after(part.trip_before)
             self._reading, self._read_at = answer.now, now
             self._stall_timeout = max(_STALL_TIMEOUT, 2 * (now - self._owed_since))
             self._owed_since = now if self._parts else math.inf

@@ -21,6 +21,8 @@ LEAST_WINDOW = 2
 FIRST_WINDOW = 4
 #: For how many seconds a window's parts should be in flight: far below their expiry, and above any usual round trip.
 _LONGEST_FLIGHT = 2.0
+#: How many times longer a round trip is expected to be than the one before its part was sent.
+_MOST_SLOWDOWN = 4
 
 
 @dataclass(frozen=True)
@@ -36,6 +38,10 @@ class Pace:
         window = math.ceil(in_flight * min(_LONGEST_FLIGHT, timeout / 2) / max(round_trip, 1e-6))
         window = min(max(window, LEAST_WINDOW), SEQUENCES)
         return cls(window, round_trip * max(window / in_flight, 1))
+
+    def after(self, trip_before: float) -> "Pace":
+        """One stall makes every part in flight slow. So slowness counts only once it has outlasted a flight."""
+        return Pace(self.window, min(self.round_trip, _MOST_SLOWDOWN * trip_before))
 
 
 class Turn:

@@ -32,6 +32,22 @@ def test_later_batches_pass_a_stuck_node(cluster, hold_requests, eventually):
     assert np.array_equal(early[early > 0], versions[-1][early > 0])
 
 
+def test_one_stall_fails_no_batch_that_has_time_left(cluster, monkeypatch):
+    """The parts that were in flight have all taken 7 s, which is as long as the others have left."""
+    ids, weights = np.arange(1), np.ones((1, 8), np.float32)
+    with Publisher(cluster.origin_addresses, "trainer", tls=cluster.credentials("trainer"), timeout=14) as publisher:
+        publisher.publish("users", ids, weights)
+        stall_ends, take_answer = time.monotonic() + 7, Lane.take_answer
+
+        def take_after_the_stall(*arguments):
+            time.sleep(max(stall_ends - time.monotonic(), 0))
+            take_answer(*arguments)
+
+        monkeypatch.setattr(Lane, "take_answer", take_after_the_stall)
+        for receipt in [publisher.submit("users", ids, weights) for _ in range(50)]:
+            receipt.wait()
+
+
 def new_part(deadline=math.inf, turn=None, size=0):
     return Part(new_stamp("trainer", 1), PackedRows.of("users", values=bytes(size)), deadline, turn=turn)
 
