@@ -62,3 +62,21 @@ A receiver that cannot decode a block, or falls off the log, has its tail put in
   After each step, every claimed position is checked against the rows that it was given for. Ten planted bugs are caught, each on 2 to 100 of 100 seeds.
 - `feed/rejoin_test.go` has the same cases with real blocks of exact rows, and the whole cluster's simulation runs the wiring.
   Its `TestNoHostComparesWhenItPausesOrItsRelaysChange` allows a host no comparison through a cut, deaths, a return and a change of relays, with and without a mesh and a full link.
+- We planted six bugs in the wiring, and ran 24 seeds of the whole cluster's simulation on each. Four were caught: resuming at the log's end, leaving no gap, keeping positions after damage, and ignoring the horizon.
+  Rejoining without comparing the layers was not, so `TestFaultsWhileSessionsInARegionKeepBreaking` was added, and catches it. It catches the sixth, positions that are given while rows wait, only from seed 63 on. A unit test holds that one.
+
+## Why the backlog for each host is still there
+
+The plan was to delete it, with `bases.go`, `recode.go` and `mux/catchup.go`. A host that has a position never gets an entry in it now. But a host without one does, while it is filled or compared, and so does a host whose network is thinner than the blocks.
+We switched the two files off in turn, and ran the simulation's tests of catching up:
+
+| switched off | what fails |
+|---|---|
+| coding blocks again | A paused host with a fifth more room than the blocks take, and a short log, is 42 s stale under a bound of 6. A fill on a card thinner than the blocks leaves the frontier 59 s old. |
+| forwarding beside any backlog | Those two, at 16 s and 49 s. And a fill that lasts five times the log's span does not end. |
+
+Two things would have to be built first:
+
+1. **A tail that can be applied beside an image.** A receiver must skip the rows of keys that its image has not reached. Bit planes allow that row by row. Exact and `int8` rows keep the link's code, in which one missing base fails the block,
+   so they need a local form with a length and a sum for each row. Sending them raw during a fill is what the backlog does already.
+2. **Rounds for a host that cannot keep up.** A log does not merge changes, so such a host needs something that does. A scan for the rows above its frontier would need no memory, but reads the whole partition in each round.
