@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,6 +22,8 @@ type limited struct {
 	cgroups   string
 	publisher *client.Publisher
 	published uint64
+	// noisy rows take their full size in a relay's log, which zeros do not.
+	noisy bool
 }
 
 func startLimited(t *testing.T) *limited {
@@ -57,7 +60,14 @@ func (c *limited) addRows(megabytes int) {
 			ids[i] = c.published
 			c.published++
 		}
-		_, err := c.publisher.Publish(c.ctx, client.Batch{Table: "items", IDs: ids, Values: make([]byte, 1024*len(ids))})
+		values := make([]byte, 1024*len(ids))
+		for i := 0; c.noisy && i < len(values); i++ {
+			values[i] = byte(rand.N(256))
+			if i%4 == 3 {
+				values[i] = 0x3f // so that the weight is near 1
+			}
+		}
+		_, err := c.publisher.Publish(c.ctx, client.Batch{Table: "items", IDs: ids, Values: values})
 		c.must(err)
 	}
 }
@@ -131,29 +141,60 @@ func TestARelayWhoseMemoryIsFullLeavesItsImportsToItsSibling(t *testing.T) {
 }
 
 func TestAHostWhoseSavedRowsDoNotFitWaitsAndKeepsThem(t *testing.T) {
-	const limit = 150e6
 	c := startLimited(t)
-	host := c.Hosts[0]
+	c.expectToWaitForRoomToLoad(c.Hosts[0], c.Hosts[0].Stop)
+}
+
+// A relay that is killed has most of its rows only in its log.
+func TestARelayWhoseLoggedRowsDoNotFitWaitsAndKeepsThem(t *testing.T) {
+	c := startLimited(t)
+	c.noisy = true
+	relay := c.Relays["europe"][0]
+	c.expectToWaitForRoomToLoad(relay, func() error {
+		c.await(func() error {
+			if saved := bytesIn(relay.Data); saved < 100e6 {
+				return fmt.Errorf("it has saved only %d bytes", saved)
+			}
+			return nil
+		})
+		relay.Kill()
+		return nil
+	})
+}
+
+func bytesIn(folder string) (bytes int64) {
+	entries, _ := os.ReadDir(folder)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			bytes += info.Size()
+		}
+	}
+	return bytes
+}
+
+// expectToWaitForRoomToLoad gives a node rows, ends it, and starts it with too little memory for them.
+func (c *limited) expectToWaitForRoomToLoad(node *local.Process, end func() error) {
+	const limit = 150e6
 	c.addRows(160)
-	c.awaitAllRows(host)
-	c.must(host.Stop())
+	c.awaitAllRows(node)
+	c.must(end())
 	c.must(os.WriteFile(filepath.Join(c.cgroups, "memory.high"), []byte(strconv.Itoa(limit)), 0o600))
 	startAndAwaitRefusal := func() {
-		c.must(host.Start())
+		c.must(node.Start())
 		c.await(func() error {
-			if _, err := c.fetch(host, "/readyz"); err == nil || !strings.Contains(err.Error(), "no memory to load") {
+			if _, err := c.fetch(node, "/readyz"); err == nil || !strings.Contains(err.Error(), "no memory to load") {
 				return fmt.Errorf("its readiness is %w", err)
 			}
 			return nil
 		})
-		c.expectPeakBelow(host, limit)
+		c.expectPeakBelow(node, limit)
 	}
 	startAndAwaitRefusal()
-	c.must(host.Stop())
+	c.must(node.Stop())
 	startAndAwaitRefusal() // so the stop has left the files alone
-	c.limit(host, 10*limit)
-	c.awaitAllRows(host)
-	if log := host.Log(1000); strings.Contains(log, "discarded") {
-		t.Errorf("a checkpoint was given up:\n%s", log)
+	c.limit(node, 10*limit)
+	c.awaitAllRows(node)
+	if log := node.Log(1000); strings.Contains(log, "discarded") {
+		c.t.Errorf("a checkpoint was given up:\n%s", log)
 	}
 }

@@ -56,11 +56,11 @@ func (c *Copy) RemoteInbound() *Inbound {
 	return first(c.Inbound, func(in *Inbound) bool { return !in.Peer.Local() })
 }
 
-// Subscribe asks a peer for this partition, unless it has been asked already or just now, or the copy is full.
+// Subscribe asks a peer for this partition, unless it has been asked already or just now.
 // prepare, if it is not nil, may add to the session and to its request before that is sent.
 func (c *Copy) Subscribe(now time.Duration, peer *Peer, prepare func(*Inbound, *wire.Subscribe)) {
 	retryAt, tried := c.retryAt[peer]
-	if tried && now < retryAt || c.InboundFrom(peer) != nil || peer.Closed() || c.isFull() {
+	if tried && now < retryAt+c.pauseWhileFull() || c.InboundFrom(peer) != nil || peer.Closed() {
 		return
 	}
 	c.retryAt[peer] = now + retryAfter

@@ -1,8 +1,21 @@
 package replica
 
+import (
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/feed"
+)
+
 // A node that is killed for memory serves nothing, and is killed again at each refill. One that takes no more rows
 // serves until the bound. So a copy whose rows grow while memory is short ends its sessions, and begins none until
 // the shortage is over. To its senders and its readers that is a cut. Changes that need no more memory are still taken.
+//
+// But dropping a table is how an operator makes room, and drops come with a session's Start. So a full copy
+// subscribes now and then, and ends that session as soon as it has started.
+
+// asksPerTarget is how often a full copy asks each sender for its drops.
+const asksPerTarget = 20
 
 // Room is what a driver knows of the process's memory. Its methods are called with a copy's lock held.
 type Room interface {
@@ -34,7 +47,21 @@ func (c *Copy) stopIfOutgrown(before int64) {
 	if c.Node.Outgrows(c.rowBytes() - before) {
 		c.outgrown = true
 		c.unsubscribeFromAll()
+	} else if c.isFull() {
+		for _, in := range slices.Clone(c.Inbound) {
+			if in.Receiver.State() != feed.Opening {
+				in.Unsubscribe()
+			}
+		}
 	}
+}
+
+// pauseWhileFull returns how much longer than usual the copy waits between two subscriptions to one peer.
+func (c *Copy) pauseWhileFull() time.Duration {
+	if c.isFull() {
+		return c.Options.Target / asksPerTarget
+	}
+	return 0
 }
 
 // isFull reports whether the copy has stopped taking rows.

@@ -65,3 +65,43 @@ func TestACopyWithNoRoomTakesChangesThatNeedNone(t *testing.T) {
 		t.Errorf("its frontier is %d, and its refusal is %v", status.Frontier, status.NotReady)
 	}
 }
+
+// heldRoom is short while a copy holds more than some bytes.
+type heldRoom struct{ held, limit int64 }
+
+func (r *heldRoom) Take(bytes int64) { r.held += bytes }
+func (r *heldRoom) Short() bool      { return r.held > r.limit }
+
+func TestAFullCopyHearsOfADropAndGoesOnInItsRoom(t *testing.T) {
+	for _, role := range []string{"relay", "host"} {
+		t.Run(role, func(t *testing.T) {
+			c := newChain(t, "relay")
+			node := c.relay.Node.Node
+			if role == "host" {
+				node = c.addHost("relay").Node
+			}
+			status := func() replica.CopyStatus { return node.Copy(partition.BaseModel.Copy(0)).Status(c.now) }
+			c.run(chainTarget / 4)
+			room := &heldRoom{held: status().Bytes, limit: status().Bytes + 1000}
+			node.SetRoom(room)
+			for id := range uint64(2000) {
+				c.extra = append(c.extra, exporter.Write{Table: coldTable, Key: coldTable.Key(1<<40 + id), Value: make([]byte, coldTable.Width())})
+			}
+			c.step()
+			c.extra = nil
+			c.run(chainTarget)
+			full := status()
+			if c.run(chainTarget / 4); status().Frontier != full.Frontier || status().Rows != full.Rows {
+				t.Fatal("it has not stopped")
+			}
+
+			c.now += chainStep
+			c.origin.Copy(partition.BaseModel.Copy(0)).CommitDrop(c.now, row.Version(c.now/chainStep), coldTable)
+			for dropped := c.now; status().Frontier < row.Version(dropped/chainStep); room.held = status().Bytes {
+				if c.step(); c.now-dropped > chainTarget/2 {
+					t.Fatalf("it had %d rows, and has %d after the drop", full.Rows, status().Rows)
+				}
+			}
+		})
+	}
+}

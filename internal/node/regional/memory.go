@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -140,6 +141,33 @@ func (c roomyCopy) Load(now time.Duration, from io.Reader) error {
 	return err
 }
 
+// Replay waits likewise. A batch is copied as it is read and again as it is parsed, before its rows take their room.
+func (c roomyCopy) Replay(batch []byte) error {
+	const copiesOfABatch = 3
+	c.room.Take(copiesOfABatch * int64(len(batch)))
+	if awaitRoom(c.ctx, c.room) != nil {
+		return checkpoint.ErrLoadAbandoned
+	}
+	_, before := c.Unsaved()
+	err := c.pacedCopy.Replay(batch)
+	_, after := c.Unsaved()
+	c.room.Take(max(0, after-before))
+	return err
+}
+
+// awaitRoom first gives back the load's garbage, which nothing would collect while the load waits.
+func awaitRoom(ctx context.Context, room *headroom.Room) error {
+	if room.Short() {
+		debug.FreeOSMemory()
+	}
+	for room.Short() {
+		if !clock.Sleep(ctx, pollEvery) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
 type roomyReader struct {
 	io.Reader
 	ctx  context.Context
@@ -147,10 +175,8 @@ type roomyReader struct {
 }
 
 func (r roomyReader) Read(into []byte) (int, error) {
-	for r.room.Short() {
-		if !clock.Sleep(r.ctx, pollEvery) {
-			return 0, r.ctx.Err()
-		}
+	if err := awaitRoom(r.ctx, r.room); err != nil {
+		return 0, err
 	}
 	count, err := r.Reader.Read(into)
 	r.room.Take(int64(count))

@@ -181,7 +181,7 @@ func (c *Cache) sortedFiles() []*file {
 	return slices.SortedFunc(maps.Values(c.files), func(a, b *file) int { return a.copyID.Compare(b.copyID) })
 }
 
-// ErrLoadAbandoned is for a copy's Load to return if the node is stopping. The file is then left alone, and never replaced by this Cache.
+// ErrLoadAbandoned is for a copy's Load or Replay to return if the node is stopping, and will save nothing. Its files are then left alone.
 var ErrLoadAbandoned = errors.New("the load was abandoned")
 
 // Load fills a copy from its checkpoint, if there is a whole one, and from that checkpoint's log.

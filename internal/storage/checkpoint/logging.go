@@ -84,6 +84,7 @@ func (c *Cache) replay(now time.Duration, f *file) {
 		f.resume = func() (*logWriter, error) { return reopenLog(c.folder, f.name, end) }
 	case errors.Is(err, fs.ErrNotExist):
 		f.resume = func() (*logWriter, error) { return c.emptyLog(now, f) }
+	case errors.Is(err, ErrLoadAbandoned):
 	case Unreadable(err):
 		c.keepUnreadable(f, err)
 	default:

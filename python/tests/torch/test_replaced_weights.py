@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import functools
 import gc
 import threading
 import types
@@ -550,3 +551,20 @@ def test_a_cache_outside_the_model_that_is_no_tensor_raises(reader, publish):
     ranker.refresh()
     with pytest.raises(ValueError, match=REPLACED):
         ranker(score)
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="nothing shows what an untraced call has made a tensor from")
+def test_a_mask_that_a_function_has_cached_for_a_later_length_is_served(reader, publish):
+    mask = functools.lru_cache(lambda length: torch.ones(length, length).tril())
+
+    def score(model, x):
+        return mask(len(x)) @ model.layer(x)
+
+    publish(Scoring())
+    ranker = ranker_of(reader, Scoring())
+    with torch.no_grad():
+        for length in 5, 5, 4:
+            ranker(score, X[0, :length])
+        trained = publish(Scoring())
+        ranker.refresh()
+        assert torch.equal(ranker(score, X[0, :4]), trained(score, X[0, :4]))
