@@ -19,7 +19,7 @@ Memory is measured again once rows have taken a quarter of the room, so filling 
 The margin is 3% and 32 MB of the container's limit, or of the machine. A fixed cap of 2 GB was considered, but page tables alone take that at 1 TB. It lies above the 10% that feeds leave, so that a backlog does not stop a large relay.
 A shortage ends only with a quarter of the margin to spare, or each collection of garbage would end it, and each new session costs a comparison.
 
-A relay's refill from a host is cut short by the same rule. Loading a checkpoint waits, and a stop meanwhile leaves the file alone: any other error from a load has it discarded as damaged.
+A relay's refill from a host is cut short by the same rule. Loading a checkpoint or [its log](bugs/880-replay-past-the-memory-limit.md) waits, and a stop meanwhile leaves the file alone: any other error from a load has it discarded as damaged.
 
 Under a limit of 200 MB a host peaked at 160 MB, and under 250 MB a relay at 211 MB, while its sibling fed the host. Each caught up once its limit was raised.
 
@@ -50,6 +50,5 @@ The old file now gives way if the disk has less room than the rows take. It does
 
 - **The origin has no capacity.** It takes new ids until its own memory ends, and a shard's hosts fill together, so the shard refuses after the bound unless someone acts on the warning.
   The plan is a limit in the configuration, past which the ledger refuses new ids by name, with rollbacks and rescues exempt. It needs both clients and the mirrors to keep refused rows.
-- Deletes do not reach a full copy, since they share a session with the new ids.
-- A relay's replay of its log is not held back.
+- Deletes do not reach a full copy, since they share a session with the new ids. [Drops do](bugs/881-full-copy-hears-of-no-drop.md).
 - The limit was a made-up `memory.high` in every test. No test had a kernel enforce it, or a machine run out.

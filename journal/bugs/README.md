@@ -475,6 +475,9 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 789: [An import went on over the rows of a mirror with `initial=False`](789-import-goes-on-beside-a-lazy-mirror.md)
 - 800: [Deleted rows keep their memory on relays and origin nodes](800-deleted-rows-keep-their-memory.md)
 - 830: [A link's receive buffer doubled each time that it was released](830-receive-buffer-doubled.md)
+- 880: [A relay replayed its log past its memory limit](880-replay-past-the-memory-limit.md)
+- 881: [A full host kept a retired release](881-full-copy-hears-of-no-drop.md)
+- 882: [A Ranker refuses a mask that a function has cached](882-cached-mask-is-refused.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
