@@ -152,7 +152,7 @@ func TestARelayWhoseLoggedRowsDoNotFitWaitsAndKeepsThem(t *testing.T) {
 	relay := c.Relays["europe"][0]
 	c.expectToWaitForRoomToLoad(relay, func() error {
 		c.await(func() error {
-			if saved := bytesIn(relay.Data); saved < 100e6 {
+			if saved := savedBytes(relay.Data); saved < 120e6 { // no code shrinks the noise by more than a quarter
 				return fmt.Errorf("it has saved only %d bytes", saved)
 			}
 			return nil
@@ -162,10 +162,12 @@ func TestARelayWhoseLoggedRowsDoNotFitWaitsAndKeepsThem(t *testing.T) {
 	})
 }
 
-func bytesIn(folder string) (bytes int64) {
-	entries, _ := os.ReadDir(folder)
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil {
+// savedBytes counts a relay's checkpoints and their logs, and no file that is yet to replace one.
+func savedBytes(folder string) (bytes int64) {
+	checkpoints, _ := filepath.Glob(filepath.Join(folder, "partition-????"))
+	logs, _ := filepath.Glob(filepath.Join(folder, "partition-????.log"))
+	for _, path := range append(checkpoints, logs...) {
+		if info, err := os.Stat(path); err == nil {
 			bytes += info.Size()
 		}
 	}
