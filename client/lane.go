@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -361,7 +360,7 @@ func (l *lane) Take(received leader.Answer) error {
 	}
 	sequence := answer.GetSequence()
 	if err != nil {
-		l.hearExpiry(received.Trailer)
+		l.hearExpiry(received)
 		err = leader.RetryIfBroken(err)
 		if leader.Transient(err) {
 			return err
@@ -401,12 +400,13 @@ func (l *lane) Take(received leader.Answer) error {
 }
 
 // hearExpiry takes the time from a leader that found a request expired, or meant for another leader.
-func (l *lane) hearExpiry(trailer metadata.MD) {
-	tooSlow := l.leaderClock.HearRefusal(trailer)
+// One that another writer has overtaken leaves the window as it is, since second copies land only if they arrive together.
+func (l *lane) hearExpiry(refusal leader.Answer) {
+	tooSlow := l.leaderClock.HearRefusal(refusal.Trailer)
 	if tooSlow {
 		l.change(func() {
 			l.timeout = max(l.timeout, 2*l.owedFor())
-			if l.sent > 0 {
+			if l.sent > 0 && !leader.IsOvertaken(refusal.Err) {
 				took := leader.Now() - l.parts[0].sentAt
 				l.learn(pace{window: leastWindow, roundTrip: took}, took)
 			}

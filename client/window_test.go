@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/network/leader"
@@ -80,6 +83,20 @@ func TestLanesAgreeOnWhichBatchesToPassOver(t *testing.T) {
 			if errors.Is(p.err, context.DeadlineExceeded) != (wantSent == 2) {
 				t.Errorf("with lane %d deciding, the oldest batch has the error %v", first, p.err)
 			}
+		}
+	}
+}
+
+// Second copies get past another writer's rows only if they arrive together, so those of a whole window must go at once.
+func TestOnlyAnExpiryShrinksTheWindowAndNotAnotherWriter(t *testing.T) {
+	for message, want := range map[string]int{leader.OvertakenPrefix + " by another": laneSequences, "expired": leastWindow} {
+		l := &lane{leaderClock: &leader.Clock{}, pace: pace{window: laneSequences}}
+		l.leaderClock.Hear(&freshetv1.ClockReading{Clock: 7, Milliseconds: 1})
+		pushEmpty(t.Context(), l)
+		l.Next()
+		err := l.Take(leader.Answer{Err: status.Error(codes.Aborted, message), Trailer: metadata.Pairs(leader.ClockTrailer, "7 2")})
+		if !leader.Transient(err) || l.pace.window != want {
+			t.Errorf("%q gave %v, and a window of %d", message, err, l.pace.window)
 		}
 	}
 }

@@ -20,6 +20,12 @@ const (
 	calmAfter = 5 * time.Second
 )
 
+// IsOvertaken reports whether an error is the refusal that begins with OvertakenPrefix. Its leader expects the request again at once.
+func IsOvertaken(err error) bool {
+	refusal := status.Convert(err)
+	return refusal.Code() == codes.Aborted && strings.HasPrefix(refusal.Message(), OvertakenPrefix)
+}
+
 // backoff is exponential, with jitter, so that callers which failed together do not come back together.
 type backoff struct {
 	ceiling, failedAt time.Duration
@@ -27,7 +33,7 @@ type backoff struct {
 
 // pause returns how long to wait after a call has failed.
 func (b *backoff) pause(now time.Duration, err error) time.Duration {
-	if refusal := status.Convert(err); refusal.Code() == codes.Aborted && strings.HasPrefix(refusal.Message(), OvertakenPrefix) {
+	if IsOvertaken(err) {
 		return 0
 	}
 	if status.Code(err) == codes.ResourceExhausted {

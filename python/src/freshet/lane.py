@@ -163,6 +163,10 @@ def seconds_until(deadline: float) -> float | None:
     return None if deadline == math.inf else max(deadline - time.monotonic(), 0)
 
 
+def _is_overtaken(error: grpc.RpcError) -> bool:
+    return (error.details() or "").startswith("overtaken:")
+
+
 class Lane:
     """It is a node_stream.Caller, and is safe for concurrent use. A Router gives it one call after another."""
 
@@ -372,7 +376,7 @@ class Lane:
                 self._stall_timeout = max(self._stall_timeout, 2 * (now - self._owed_since))
             overloaded = error is not None and error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
             # A leader has waited for its log before it says this, and expects the part again at once.
-            overtaken = error is not None and (error.details() or "").startswith("overtaken:")
+            overtaken = error is not None and _is_overtaken(error)
             self._retry_at = now if overtaken else now + self._backoff.pause(now, overloaded=overloaded)
             self.call = None
             self._sent = 0
@@ -429,7 +433,8 @@ class Lane:
                 with self._changed:
                     if clock == self._reading.clock:  # The part was too slow.
                         self._stall_timeout = max(self._stall_timeout, 2 * (time.monotonic() - self._owed_since))
-                        if self._sent:
+                        # Second copies get past another writer's rows only if they arrive together.
+                        if self._sent and not _is_overtaken(error):
                             oldest = self._parts[0]
                             self._last_trip = time.monotonic() - oldest.sent_at
                             self._pace = window.Pace(window.LEAST_WINDOW, self._last_trip).after(oldest.trip_before)

@@ -5,6 +5,7 @@ import threading
 import time
 from unittest.mock import Mock
 
+import grpc
 import numpy as np
 import pytest
 
@@ -12,6 +13,7 @@ from freshet import Publisher
 from freshet.batch import new_stamp
 from freshet.lane import Lane, Part
 from freshet.packed_rows import PackedRows
+from freshet.v1.publish_pb2 import ClockReading
 from freshet.window import FIRST_WINDOW, LEAST_WINDOW, SEQUENCES, Pace, Turn
 
 
@@ -82,6 +84,22 @@ def test_a_lane_sends_what_its_group_acknowledges_in_two_seconds(pace, expected)
         lane.push(new_part(), may_overflow=True)
     lane.begin_call(call)
     lane._pace = pace
+    assert len(list(iter(lambda: lane.next_request(call), None))) == expected
+
+
+@pytest.mark.parametrize(("message", "expected"), [("overtaken: by another", SEQUENCES), ("expired", LEAST_WINDOW)])
+def test_only_an_expiry_shrinks_the_window_and_not_another_writer(message, expected):
+    lane, call = Lane(0, lambda: None), Mock(number=1)
+    for _ in range(SEQUENCES):
+        lane.push(new_part())
+    lane.begin_call(call)
+    lane._pace, lane._reading = Pace(SEQUENCES), ClockReading(clock=7, milliseconds=1)
+    assert lane.next_request(call)
+    trailer = [Mock(key="freshet-clock", value="7 2")]
+    lane.end_call(
+        call, Mock(code=lambda: grpc.StatusCode.ABORTED, details=lambda: message, trailing_metadata=lambda: trailer)
+    )
+    lane.begin_call(call)
     assert len(list(iter(lambda: lane.next_request(call), None))) == expected
 
 
