@@ -76,3 +76,13 @@ The audit now refuses both plants. Each resume since an acknowledged write adds 
 `audit/lifecycle` no longer leaves it open whether going back to a dropped table with no receipt asks. It must be refused if it would delete items, and otherwise succeed as for a whole table.
 The import of an empty table leaves a receipt that the table had, and gives none. Only if a table has been dropped, and its release is open or unsure at that import, does the model not know which holds.
 It held on the usual seed, and on seeds 1 and 2 of four rounds that had only drops, training, imports, exports, rollbacks and rescues, the second with killed trainers. Those met the new refusal for a rollback, and that for an import.
+
+## Removed tests that no other entry names
+
+| test | what became of it |
+|---|---|
+| `TestAFillingLastsUntilItsTablesAreFilled` | It tested the record of fillings, which [receipts](receipts.md) replaced. Their tests cover an import that is open or was killed. |
+| `TestAHostThatIsCutOffBetweenTwoCompletionsHoldsASwitchBackWithNoBound`, `TestARestartedRelayHoldsARefilledReleaseBackForTheHostsOfItsLastRun` | They tested a deleted mechanism; see [switches](switches.md). |
+| `TestALargeNodeSavesInEveryOtherRoundAndCutsItsLogInEach` | It is now `TestALargeNodeSavesInOnlySomeRoundsAndStillCutsItsLog`. |
+| `test_a_refresh_finds_a_list_of_old_weights_that_a_global_gets` | The call raises now, and not the refresh: `test_a_list_of_old_weights_that_a_global_gets_raises`. |
+| `test_centrings_that_cancel_out_are_no_noise` | It tested the guess at noise, which [is gone](undeclared-edits.md). |

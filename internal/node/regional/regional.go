@@ -172,9 +172,9 @@ func (n *Node) Ready() error {
 func (n *Node) Run(ctx context.Context) error {
 	var watching sync.WaitGroup
 	defer watching.Wait()
-	ctx, stop := context.WithCancel(ctx)
+	untilReturn, stop := context.WithCancel(ctx)
 	defer stop()
-	watching.Go(func() { n.watchMemory(ctx) })
+	watching.Go(func() { n.watchMemory(untilReturn) })
 	n.load(ctx)
 	if ctx.Err() != nil {
 		return nil
