@@ -460,6 +460,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 735: [A salvage of a term's other future can prove a receipt](735-other-future-proves-a-receipt.md)
 - 740: [A checkpoint that was short of room hid a loss within one second](740-short-checkpoint-hides-a-loss.md)
 - 741: [A relay that one resumed group has fed witnesses for another](741-fed-relay-witnesses-for-another-group.md)
+- 742: [A rollback to a time of wrong clocks went to the minute before](742-wrong-clock-falls-back-to-a-minute.md)
 - 750: [A node passes `/readyz` while a clock's jump makes it refuse](750-ready-while-a-jump-refuses.md)
 - 760: [A trainer with the wrong weights replaced the live model](760-wrong-weights-replace-the-model.md) (fixed in part)
 - 761: [Noise on rows that no step had trained was published](761-noise-on-untrained-rows.md)

@@ -52,6 +52,6 @@ def test_a_message_of_too_many_requests_is_refused(cluster, nested):
         message = PublishToGroupRequest(more=[message])
     with (
         contextlib.closing(Node(cluster.origin_addresses[0], "origin", None)) as origin,
-        pytest.raises(grpc.RpcError, match="more: a message may have at most 65536"),
+        pytest.raises(grpc.RpcError, match="has `more` too" if nested else "more: a message may have at most 65536"),
     ):
         next(iter(origin.publish_to_node(iter([message.SerializeToString()]))))
