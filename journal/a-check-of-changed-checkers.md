@@ -86,3 +86,11 @@ It held on the usual seed, and on seeds 1 and 2 of four rounds that had only dro
 | `TestALargeNodeSavesInEveryOtherRoundAndCutsItsLogInEach` | It is now `TestALargeNodeSavesInOnlySomeRoundsAndStillCutsItsLog`. |
 | `test_a_refresh_finds_a_list_of_old_weights_that_a_global_gets` | The call raises now, and not the refresh: `test_a_list_of_old_weights_that_a_global_gets_raises`. |
 | `test_centrings_that_cancel_out_are_no_noise` | It tested the guess at noise, which [is gone](undeclared-edits.md). |
+
+## A test of the search that failed by chance
+
+`TestASmallBurstMultipliesTheRateThatTheSearchSet` failed once in CI, when both of its trials were "not sustained" at under 64 rows a second. Publishes took 28 ms at the median and 181 at the 99th percentile, where 1,000 are allowed.
+A trial counts what was served within it, and this one lasts a second. One trainer's step is an eighth of that, so an answer that crosses the end fails it. That cause is worked out, and was not traced.
+
+Counting by when a write was due would end the accident, but would pass a system that is 10% overloaded. So the search's rule stays, and the test's search lasts 24 s in place of 12.
+Its upper limit on the rate, which says only how far the search can double, is 16 times as high for the four more trials. The checks of the burst are unchanged.

@@ -129,12 +129,13 @@ func TestASmallBurstMultipliesTheRateThatTheSearchSet(t *testing.T) {
 		t.Skip("confining nodes needs Linux, and two cores")
 	}
 	figures := performSmall(t, "origin-overload", func(s *scenario.Scenario) {
-		// The search begins at 64 rows a second, and ends long before it could overload anything.
+		// The search begins at 64 rows a second, and has time to double that seven times, which overloads nothing.
+		// A trial of a second fails by accident if one step's answer crosses its end, so the search must have time for many.
 		s.Speed, s.Trainers, s.PublishEvery = 2, 4, realSpan(500*time.Millisecond)
-		s.Search.For, s.Search.Trial, s.WarmUp = realSpan(12*time.Second), realSpan(time.Second), realSpan(15*time.Second)
+		s.Search.For, s.Search.Trial, s.WarmUp = realSpan(24*time.Second), realSpan(time.Second), realSpan(27*time.Second)
 		s.Faults[0].At, s.Faults[0].For, s.Measure = realSpan(2*time.Second), realSpan(3*time.Second), realSpan(11*time.Second)
 	})
-	wantBetween(t, figures, "sustained_per_second", 5, 1000)
+	wantBetween(t, figures, "sustained_per_second", 5, 16_000)
 	wantBetween(t, figures, "offered_share", 1.5, 4.5)
 	wantBetween(t, figures, "goodput_share", 1, 4.5)
 	wantBetween(t, figures, "drained_after_real_s", 0, 5)
