@@ -27,6 +27,19 @@ Microseconds for a call by `python/bench/torch_ranker.py`, in one run on a very 
 - **Look at all tensors of the process at each refresh.** Any tensor of the program would have all calls traced. This is done once, at the first call, to learn the constants.
 - **Count writes only.** PyTorch counts none through `.data`, so the search hashes constants as well.
 
+## Masks
+
+The rule refused a mask that an untraced call had cached ([882](bugs/882-cached-mask-is-refused.md)). A tensor is now trusted whenever a trace has seen its bytes being made without weights, and there are two more occasions to see that.
+
+- **An entry of `functools.lru_cache` is computed again** under a trace that raises at any weight. It is trusted if the function has read only trusted tensors and gives the same bytes. Calls cost nothing more.
+- **A call with new input shapes is traced,** if the model's code has a variable to fill. Such a call does not trust a tensor that comes from a list or an array, since copied weights would otherwise have passed where they raised before.
+
+A mask is hashed when it is first trusted, so that a later write through `.data` shows. These options were weighed, and not built:
+
+- **Empty the `lru_cache` at a refresh.** A call of the older copy can fill it again before a new call reads it. To call the model again on a doubt would repeat its side effects.
+- **Only trace new shapes.** An `lru_cache` evicts, and a call with known shapes then makes the mask again, unseen.
+- **Trace new shapes for every model.** Jagged inputs have thousands of shapes, and most models cache nothing.
+
 ## What remains
 
 - Python numbers and NumPy copies. Refusing `item()` on results of weights would refuse most sound models. This is a known issue.

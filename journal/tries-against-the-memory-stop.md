@@ -6,7 +6,7 @@ A model that had written none of this tried it on the real programs, with images
 
 - [880](bugs/880-replay-past-the-memory-limit.md): a relay replayed its log past its limit. Fixed.
 - [881](bugs/881-full-copy-hears-of-no-drop.md): a full host kept a retired release. Fixed.
-- [882](bugs/882-cached-mask-is-refused.md): a `Ranker` refuses a cached mask after a refresh. Open.
+- [882](bugs/882-cached-mask-is-refused.md): a `Ranker` refuses a cached mask after a refresh. Fixed in part.
 
 ## What held
 

@@ -477,7 +477,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 830: [A link's receive buffer doubled each time that it was released](830-receive-buffer-doubled.md)
 - 880: [A relay replayed its log past its memory limit](880-replay-past-the-memory-limit.md)
 - 881: [A full host kept a retired release](881-full-copy-hears-of-no-drop.md)
-- 882: [A Ranker refuses a mask that a function has cached](882-cached-mask-is-refused.md)
+- 882: [A Ranker refuses a mask that a function has cached](882-cached-mask-is-refused.md) (fixed in part)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

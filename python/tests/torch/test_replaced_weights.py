@@ -553,7 +553,6 @@ def test_a_cache_outside_the_model_that_is_no_tensor_raises(reader, publish):
         ranker(score)
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="nothing shows what an untraced call has made a tensor from")
 def test_a_mask_that_a_function_has_cached_for_a_later_length_is_served(reader, publish):
     mask = functools.lru_cache(lambda length: torch.ones(length, length).tril())
 
@@ -568,3 +567,164 @@ def test_a_mask_that_a_function_has_cached_for_a_later_length_is_served(reader, 
         trained = publish(Scoring())
         ranker.refresh()
         assert torch.equal(ranker(score, X[0, :4]), trained(score, X[0, :4]))
+
+
+FREQUENCIES, MASKS, LONGEST = torch.rand(1), {}, None
+
+
+def causal(length, dtype=torch.float32):
+    return torch.ones(length, length, dtype=dtype).tril_()
+
+
+def in_a_dict(x):
+    if len(x) not in MASKS:
+        MASKS[len(x)] = x.new_ones(len(x), len(x)).tril()
+    return MASKS[len(x)]
+
+
+def in_a_global(x):
+    global LONGEST
+    if LONGEST is None or len(LONGEST) < len(x):
+        LONGEST = causal(len(x))
+    return LONGEST[: len(x), : len(x)]
+
+
+def with_keywords():
+    mask = functools.lru_cache(maxsize=2, typed=True)(causal)
+    return lambda x: mask(len(x), dtype=x.dtype)
+
+
+def with_positions():
+    mask = functools.cache(causal)
+    table = functools.cache(lambda length: ((mask(length) * FREQUENCIES).sin(), mask(length).cos()))
+    return lambda x: sum(table(len(x)))
+
+
+@pytest.mark.parametrize("mode", [torch.no_grad, torch.inference_mode])
+@pytest.mark.parametrize("make", [lambda: in_a_dict, lambda: in_a_global, with_keywords, with_positions])
+def test_masks_of_later_calls_are_served_and_cost_no_lasting_trace(reader, publish, traced, make, mode):
+    global LONGEST
+    MASKS.clear()
+    LONGEST, mask = None, make()
+
+    def score(model, x):
+        return mask(x) @ model.layer(x)
+
+    trained = publish(Scoring())
+    ranker = ranker_of(reader, Scoring())
+    for lengths in (2, 2, 3, 1, 2, 4), (4, 2, 5, 3), (3, 5, 1):
+        with mode():
+            for length in lengths:
+                assert torch.equal(ranker(score, X[0, :length]), trained(score, X[0, :length]))
+            traced.clear()
+            ranker(score, X[0, :2])
+            assert not traced
+        trained = publish(Scoring())
+        ranker.refresh()
+
+
+def test_new_shapes_are_not_traced_if_the_code_has_no_variable_to_fill(reader, publish, traced):
+    publish(plain())
+    ranker = ranker_of(reader, plain())
+    with torch.no_grad():
+        for size in 1, 2, 3:
+            ranker(X[:size])
+    assert len(traced) == 1
+
+
+def test_a_cached_mask_is_served_while_an_older_call_delays_the_search(reader, publish):
+    mask, has_begun, may_end = functools.cache(causal), threading.Event(), threading.Event()
+
+    def score(model, x, waits=False):
+        if waits:
+            has_begun.set()
+            may_end.wait()
+        return mask(len(x)) @ model.layer(x).detach()
+
+    publish(Scoring())
+    ranker = ranker_of(reader, Scoring())
+    for length in 5, 4:
+        ranker(score, X[0, :length])
+    with ThreadPoolExecutor(1) as threads:
+        older = threads.submit(ranker, score, X[0], True)
+        try:
+            has_begun.wait()
+            trained = publish(Scoring())
+            ranker.refresh()
+            assert torch.equal(ranker(score, X[0, :4]), trained(score, X[0, :4]))
+        finally:
+            may_end.set()
+        older.result()
+
+
+@pytest.mark.parametrize("how", ["computed", "written", "written in a dict", "through a list"])
+def test_a_result_of_weights_that_is_cached_like_a_mask_raises(reader, publish, how):
+    now, kept = types.SimpleNamespace(), {}
+    folded = functools.cache(lambda length: now.weight[:, :length].clone())
+    zeros = functools.cache(lambda length: torch.zeros(1, length))
+
+    def score(model, x):
+        length, now.weight = len(x), model.layer.weight
+        if how == "computed":
+            return folded(length) @ x
+        if how == "through a list":
+            return kept.setdefault(length, torch.tensor(now.weight[:, :length].tolist())) @ x
+        if how == "written in a dict" and length not in kept:
+            kept[length] = torch.zeros(1, length)
+        cache = zeros(length) if how == "written" else kept[length]
+        if x.sum() == 0:
+            cache.data.copy_(now.weight[:, :length])
+        return cache @ x
+
+    publish(Scoring())
+    ranker = ranker_of(reader, Scoring())
+    with torch.no_grad():
+        for x in torch.ones(4), torch.ones(3), torch.zeros(3):
+            ranker(score, x)
+        del now.weight
+        publish(Scoring())
+        ranker.refresh()
+        with pytest.raises(ValueError, match=REPLACED + r".* shape \(1, 3\)"):
+            ranker(score, torch.ones(3))
+
+
+def test_a_call_may_read_a_mask_that_a_running_call_has_just_made(reader, publish):
+    has_made, may_end = threading.Event(), threading.Event()
+
+    def score(model, x, waits=False):
+        mask = in_a_dict(x)
+        if waits:
+            has_made.set()
+            may_end.wait()
+        return mask @ model.layer(x).detach()
+
+    MASKS.clear()
+    publish(Scoring())
+    ranker = ranker_of(reader, Scoring())
+    ranker(score, X[0])
+    trained = publish(Scoring())
+    ranker.refresh()
+    with ThreadPoolExecutor(1) as threads:
+        maker = threads.submit(ranker, score, X[0, :4], True)
+        try:
+            has_made.wait()
+            assert torch.equal(ranker(score, X[0, :4]), trained(score, X[0, :4]))
+        finally:
+            may_end.set()
+        maker.result()
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="nothing shows what an untraced call has made a tensor from")
+def test_a_mask_in_a_variable_whose_length_comes_from_the_values_of_an_input_is_served(reader, publish):
+    def score(model, length):
+        return in_a_dict(X[0, :length]) @ model.layer(X[0, :length])
+
+    MASKS.clear()
+    publish(Scoring())
+    ranker = ranker_of(reader, Scoring())
+    with torch.no_grad():
+        for length in torch.tensor([5, 4]):
+            ranker(score, length)
+        trained = publish(Scoring())
+        ranker.refresh()
+        assert torch.equal(ranker(score, torch.tensor(4)), trained(score, 4))

@@ -20,7 +20,7 @@ import sys
 import types
 import weakref
 from collections.abc import Callable, Collection, Iterable, Iterator
-from typing import cast
+from typing import Any
 
 import torch
 from torch import nn
@@ -37,15 +37,13 @@ _LIBRARIES = sys.stdlib_module_names | {"fbgemm_gpu", "freshet", "numpy", "torch
 _COMPUTED_NAMES = {"globals", "eval", "exec", "__import__", "import_module", "__globals__", "_getframe"}
 
 
-def tensors_within_reach(roots: Iterable[object]) -> list[torch.Tensor] | None:
-    """Those that the objects or their code can reach. It returns None if the code could reach others too."""
-    tensors, seen = [], dict[int, object]()
+def within_reach(roots: Iterable[object]) -> list[Any] | None:
+    """All that the objects or their code can reach. It returns None if the code could reach more."""
+    seen: dict[int, object] = {}
     for value in _reachable(list(roots), seen, _referents_in_libraries_too):
-        if issubclass(type(value), torch.Tensor):
-            tensors.append(value)
-        elif type(value) is types.FunctionType and _computes_names(value):
+        if type(value) is types.FunctionType and _computes_names(value):
             return None
-    return cast(list[torch.Tensor], tensors)
+    return list(seen.values())
 
 
 def _referents_in_libraries_too(value: object) -> Iterable[object]:
@@ -62,7 +60,7 @@ def _computes_names(function: types.FunctionType) -> bool:
     codes = [function.__code__]
     for code in codes:
         codes += [constant for constant in code.co_consts if isinstance(constant, types.CodeType)]
-        for this, following in itertools.pairwise(_instructions(code)):
+        for this, following in itertools.pairwise(instructions_of(code)):
             attribute = following.argval if following.opname in ("LOAD_ATTR", "LOAD_METHOD") else "__dict__"
             if attribute in _COMPUTED_NAMES - {"eval"}:
                 return True
@@ -76,7 +74,7 @@ def _computes_names(function: types.FunctionType) -> bool:
 
 
 @functools.lru_cache(maxsize=8192)
-def _instructions(code: types.CodeType) -> list[dis.Instruction]:
+def instructions_of(code: types.CodeType) -> list[dis.Instruction]:
     return [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
 
 
@@ -103,7 +101,7 @@ def _find_attributes(model: nn.Module, is_wanted: Callable[[object], bool]) -> I
     seen: dict[int, object] = {id(part): part for part in model.modules()}
     for path, part in model.named_modules():
         attributes = dict([*part._parameters.items(), *part._buffers.items()]) | vars(part)
-        for name, value in [*attributes.items(), *_class_attributes(type(part))]:
+        for name, value in [*attributes.items(), *class_attributes(type(part))]:
             if f"{name}_orig" in part._parameters:
                 continue  # spectral_norm and pruning compute it again for each call.
             if any(map(is_wanted, _reachable(value, seen, _referents))):
@@ -137,23 +135,23 @@ def _referents(value: object) -> Iterable[object]:
     if issubclass(kind, _HOLDERS + _METHOD_WRAPPERS) or kind.__module__ in _HOLDER_MODULES:
         return gc.get_referents(value)
     if issubclass(kind, types.ModuleType):
-        return []  # _globals_used takes what is named of it.
+        return []  # globals_used takes what is named of it.
     if kind is types.FunctionType:
         assert isinstance(value, types.FunctionType)
-        return [value.__closure__, value.__defaults__, value.__kwdefaults__, value.__dict__, *_globals_used(value)]
+        return [value.__closure__, value.__defaults__, value.__kwdefaults__, value.__dict__, *globals_used(value)]
     if issubclass(kind, type):
         assert isinstance(value, type)
-        return [attribute for _, attribute in _class_attributes(value)]
+        return [attribute for _, attribute in class_attributes(value)]
     if issubclass(kind, (nn.Module, types.SimpleNamespace)) or not is_library(kind.__module__):
         return [kind, *gc.get_referents(value)]
     return []
 
 
-def _class_attributes(kind: type) -> list[tuple[str, object]]:
+def class_attributes(kind: type) -> list[tuple[str, object]]:
     return [item for base in kind.__mro__ if not is_library(base.__module__) for item in vars(base).copy().items()]
 
 
-def _globals_used(function: types.FunctionType) -> Iterator[object]:
+def globals_used(function: types.FunctionType) -> Iterator[object]:
     """What the function's code names as `tower`, or as `models.tower` where models was imported."""
     if is_library(function.__globals__.get("__name__")):
         return
@@ -163,7 +161,7 @@ def _globals_used(function: types.FunctionType) -> Iterator[object]:
         pending += [constant for constant in code.co_consts if isinstance(constant, types.CodeType)]
         yield from _imports_used(code, function.__globals__.get("__package__"))
         named: object = None
-        for instruction in _instructions(code):
+        for instruction in instructions_of(code):
             if instruction.opname == "LOAD_GLOBAL":
                 named = function.__globals__.get(instruction.argval)
                 if instruction.argval == "globals":  # It may compute any name. A layer is caught as it is used.
@@ -177,7 +175,7 @@ def _globals_used(function: types.FunctionType) -> Iterator[object]:
 
 def _imports_used(code: types.CodeType, package: str | None) -> Iterator[object]:
     """Of the user's modules that the code imports for itself, whatever has a name that occurs in it."""
-    instructions = _instructions(code)
+    instructions = instructions_of(code)
     for at, instruction in enumerate(instructions):
         if instruction.opname != "IMPORT_NAME":
             continue
@@ -190,6 +188,14 @@ def _imports_used(code: types.CodeType, package: str | None) -> Iterator[object]
                 modules = [each for each in used if type(each) is types.ModuleType]
                 pending += [each for each in modules if each not in pending and not is_library(each.__name__)]
                 yield from used
+
+
+def values_of(container: object) -> list[Any]:
+    if isinstance(container, (list, tuple, dict)):
+        return list(container.values() if isinstance(container, dict) else container)
+    if type(container) is types.SimpleNamespace or not is_library(type(container).__module__):
+        return list(getattr(container, "__dict__", {}).values())
+    return []
 
 
 def is_library(module: object) -> bool:

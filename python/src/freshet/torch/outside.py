@@ -1,7 +1,8 @@
 """Tells which tensors outside a model may be caches that its calls have left there.
 
 Nothing shows what an untraced call has computed a tensor from. So a tensor outside the model and the call's inputs is
-trusted only if it is declared as fixed, or has not changed since before the Ranker's first call.
+trusted only if it is declared as fixed, has not changed since before the Ranker's first call, or a trace has seen its
+contents being made without weights, as a mask's are.
 
 A traced call that reads any other raises. After a refresh, all calls are traced until one has passed and a search has
 shown that the model's code can reach no such tensor.
@@ -13,13 +14,14 @@ import logging
 import threading
 import types
 import weakref
-from collections.abc import Iterable, Iterator
-from typing import Any
+from collections.abc import Callable, Iterable, Iterator
 
 import torch
 
-from freshet.torch.closures import is_library, tensors_within_reach
-from freshet.torch.tracing import Memory, Storage, Trace, has_memory, writes_to
+from freshet.torch.closures import values_of, within_reach
+from freshet.torch.masks import Shapes, cached_entries, tensors_in_result
+from freshet.torch.old_weights import OldWeights
+from freshet.torch.tracing import Memory, Storage, Trace, has_memory, uncompiled, writes_to
 
 _CODE = (type, types.ModuleType, types.FunctionType, types.BuiltinFunctionType, types.FrameType)
 _SCALARS = {int, float, bool, str, bytes, type(None)}
@@ -47,8 +49,16 @@ class Check:
 class Outside:
     """The trusted tensors of one Ranker. It keeps none of them alive."""
 
-    def __init__(self) -> None:
+    def __init__(self, old_weights: OldWeights) -> None:
+        self._old_weights = old_weights
         self.fixed: set[Storage] = set()
+        self.shapes = Shapes()
+        #: The traces of calls that are running. One may read a mask that another has only just made.
+        self.running: weakref.WeakSet[Trace] = weakref.WeakSet()
+        #: For each storage that was made without weights, the digest that it had then.
+        self._masks: dict[Storage, bytes] = {}
+        #: Entries of cached functions that have been computed again in vain.
+        self._unexplained: set[Storage] = set()
         #: For each storage, the counts of writes that its tensors had when it was found.
         self._constants: dict[Storage, set[int]] = {}
         self._digests: dict[Memory, bytes] = {}
@@ -64,10 +74,10 @@ class Outside:
                 if id(code) not in self._code_given:
                     self._code_given[id(code)] = code
 
-    def search(self, model: object) -> list[Storage] | None:
+    def search(self, model: object, *, is_retry: bool = False) -> list[Storage] | None:
         """What the model's code can reach outside it that is not trusted, or None if that cannot be told."""
-        tensors = tensors_within_reach([model, *(each() for each in self._code_given.valuerefs())])
-        if tensors is None:
+        objects = within_reach([model, *(each() for each in self._code_given.valuerefs())])
+        if objects is None:
             if not self._has_warned:
                 _log.warning(
                     "the ranker's calls are traced, and not compiled, because the model's code may compute the names "
@@ -75,18 +85,55 @@ class Outside:
                 )
             self._has_warned = True
             return None
+        self.shapes.note_code(objects)
         if not self._has_looked:  # No call has come yet.
             return []
         known = self.fixed.union(map(storage_of, tensors_of([model])))
-        outside = [each for each in tensors if has_memory(each) and storage_of(each) not in known]
-        return [storage_of(each) for each in outside if not self._is_constant(each)]
+        outside = [each for each in objects if has_memory(each) and storage_of(each) not in known]
+        suspects = {storage_of(each) for each in outside if not self._is_constant(each)}
+        if untried := suspects if is_retry else suspects - self._unexplained:
+            entries = [entry for entry in cached_entries(objects) if not untried.isdisjoint(map(storage_of, entry[0]))]
+            # One cached function may use another's result, so this goes on for as long as it explains any.
+            while len(left := [entry for entry in entries if not self._explain(*entry, suspects)]) < len(entries):
+                entries = left
+        self._unexplained = suspects
+        return list(suspects)
+
+    def _explain(self, cached: list[torch.Tensor], compute: Callable[[], object], suspects: set[Storage]) -> bool:
+        """Trusts a cached function's entry if the function gives the same bytes again from trusted tensors alone."""
+        trace = self._old_weights.trace_without_weights()
+        trace.start()
+        try:
+            with uncompiled():
+                fresh = tensors_in_result(compute())
+            for tensor in fresh:
+                trace.note_read(tensor)
+        except Exception:  # It has read a weight, or cannot run here. Either way, the entry stays a suspect.
+            return False
+        finally:
+            trace.stop()
+        if not all(self._trusts(storage, writes) for storage, (_, writes) in trace.read.items()):
+            return False
+        digests = [_digest_of_all(storage_of(each)) for each in cached]
+        if digests != [_digest_of_all(storage_of(each)) for each in fresh]:
+            return False
+        with self._old_weights.lock:
+            for tensor, digest in zip(cached, digests, strict=True):
+                if (storage := storage_of(tensor)) in suspects:
+                    self._constants[storage], self._masks[storage] = {writes_to(tensor)}, digest
+                    suspects.remove(storage)
+        return True
 
     def _is_constant(self, tensor: torch.Tensor) -> bool:
         """PyTorch counts no write that goes through `.data` or NumPy, so this compares the contents too."""
         if not self._trusts(storage_of(tensor), writes_to(tensor)):
             return False
-        digest = _digest(tensor)
-        if self._digests.setdefault(Memory.of(tensor), digest) != digest:
+        if (first := self._masks.get(storage_of(tensor))) is not None:
+            digest = _digest_of_all(storage_of(tensor))
+        else:
+            digest = _digest(tensor)
+            first = self._digests.setdefault(Memory.of(tensor), digest)
+        if digest != first:
             self._rewritten.add(storage_of(tensor))
         return storage_of(tensor) not in self._rewritten
 
@@ -113,13 +160,20 @@ class Outside:
             for storage, writes in constants.items()
             if storage() is not None and storage not in trace.written
         }
+        masks = self._masks | {
+            storage: _digest_of_all(storage) for storage in trace.from_nothing if storage() is not None
+        }
+        self._masks = {storage: digest for storage, digest in masks.items() if storage in self._constants}
 
     def doubtful(self, trace: Trace, check: Check, owners: Iterable[object]) -> list[Memory]:
         """What a call has read that outlives it, is not trusted, and does not belong to any of the owners."""
         doubts = {
             storage: memory
             for storage, (memory, writes) in trace.read.items()
-            if storage() is not None and storage not in check.own and not self._trusts(storage, writes)
+            if storage() is not None
+            and storage not in check.own
+            and not self._trusts(storage, writes)
+            and not any(other.from_nothing.get(storage) == writes for other in self.running)
         }
         for tensor in tensors_of(owners):
             if not doubts:
@@ -149,6 +203,12 @@ def _digest(tensor: torch.Tensor) -> bytes:
     return hashlib.sha256(flat.view(torch.uint8).numpy().data).digest()
 
 
+def _digest_of_all(storage: Storage) -> bytes:
+    if (alive := storage()) is None:
+        return b""
+    return _digest(torch.empty(0, dtype=torch.uint8, device=alive.device).set_(alive))
+
+
 def _is_data(kind: type) -> bool:
     """A reader leads to much of the process, and holds nothing of a model's."""
     return not issubclass(kind, _CODE) and not str(kind.__module__).startswith("freshet.")
@@ -158,16 +218,8 @@ def floats_in(containers: Iterable[object], depth: int = 4) -> dict[int, torch.T
     """By id, the floating-point tensors in some lists, dicts, tuples and objects of the user's classes."""
     found: dict[int, torch.Tensor] = {}
     for container in containers:
-        values = _values_of(container) if depth else []
+        values = values_of(container) if depth else []
         if not _SCALARS.issuperset(map(type, values)):
             found |= {id(each): each for each in values if has_memory(each) and each.is_floating_point()}
             found |= floats_in(values, depth - 1)
     return found
-
-
-def _values_of(container: object) -> list[Any]:
-    if isinstance(container, (list, tuple, dict)):
-        return list(container.values() if isinstance(container, dict) else container)
-    if type(container) is types.SimpleNamespace or not is_library(type(container).__module__):
-        return list(getattr(container, "__dict__", {}).values())
-    return []

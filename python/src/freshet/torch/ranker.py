@@ -65,7 +65,7 @@ class Ranker(ConnectedModule):
     A parameter, buffer or plain tensor that no tower carries is refused, since it would be served untrained. fixed
     lists the modules and tensors that have their final values already. A call that reads a replaced weight raises.
     So does one that reads a tensor outside the model which was made or written between its first call and the last
-    refresh, unless that is an argument or is in fixed.
+    refresh, unless that is an argument, is in fixed, or was seen being made without weights, as a mask is.
 
     When another release becomes live, a refresh moves the towers and all stand-ins to it together, if the model fits
     it. With a reader from in_release, it stays with that release.
@@ -145,7 +145,7 @@ class Ranker(ConnectedModule):
             return super()._apply(*args, **kwargs)  # type: ignore[no-untyped-call]
 
     def forward(self, *args: Any, **kwargs: Any) -> Any:
-        serving, scope, trace = self._current()
+        serving, scope, trace = self._current(args, kwargs)
         return self._call_in_scope(serving, scope, trace, args, kwargs)
 
     @torch.compiler.disable(recursive=False)  # type: ignore[no-untyped-call, untyped-decorator]
@@ -189,23 +189,42 @@ class Ranker(ConnectedModule):
         refresher.search_outside(serving, scope)
         with refresher.old_weights.lock:
             refresher.outside.note_constants(serving.model)
+            refresher.outside.running.add(trace)
         inputs = list(tensors_of([args, kwargs])) if is_judged else []
-        trace.start()
+        shapes = refresher.outside.shapes.of(args, kwargs)  # The call may change its arguments.
+        trace.trusts_arrays = not check.is_done()
+        has_passed = False
         try:
-            with uncompiled():
-                answer = serving.model(*args, **kwargs)
-            if isinstance(answer, torch.Tensor):
-                trace.note_read(answer)
+            trace.start()
+            try:
+                with uncompiled():
+                    answer = serving.model(*args, **kwargs)
+                if isinstance(answer, torch.Tensor):
+                    trace.note_read(answer)
+            finally:
+                refresher.old_weights.end_trace(trace)
+            if is_judged:
+                self._judge(trace, check, serving.model, inputs)
+            has_passed = True
         finally:
-            refresher.old_weights.end_trace(trace)
-        with refresher.old_weights.lock:
-            if is_judged and (doubtful := refresher.outside.doubtful(trace, check, [inputs, serving.model])):
-                refresher.old_weights.condemn(doubtful)
-                raise stale_read()
-            refresher.outside.learn(trace, is_first=is_first)
-            check.own = {storage for storage in check.own | trace.made if storage() is not None}
+            with refresher.old_weights.lock:  # A call that fails may have made a mask all the same.
+                refresher.outside.learn(trace, is_first=is_first and has_passed)
+                refresher.outside.running.discard(trace)
+                if has_passed:
+                    check.own = {storage for storage in check.own | trace.made if storage() is not None}
+        refresher.outside.shapes.add(shapes)
         refresher.has_answered = check.has_passed_a_call = True
         return answer
+
+    def _judge(self, trace: Trace, check: Check, model: nn.Module, inputs: list[torch.Tensor]) -> None:
+        """Raises if the call has read a tensor that is not trusted."""
+        outside, old_weights = self._refresher.outside, self._refresher.old_weights
+        with old_weights.lock:
+            if outside.doubtful(trace, check, [inputs, model]):
+                outside.search(model, is_retry=True)  # The refresh's own may be waiting for older calls.
+                if doubtful := outside.doubtful(trace, check, [inputs, model]):
+                    old_weights.condemn(doubtful)
+                    raise stale_read(*trace.forms[doubtful[0].storage])
 
     def compile(self, *args: Any, **kwargs: Any) -> None:
         """Compiles the model's call, once for each release. Unlike torch.compile(ranker), it allows fullgraph."""
@@ -323,7 +342,7 @@ class Ranker(ConnectedModule):
         )
 
     @untraced
-    def _current(self) -> tuple[ModelCopy, calls.Scope, Trace | None]:
+    def _current(self, args: Any, kwargs: Any) -> tuple[ModelCopy, calls.Scope, Trace | None]:
         is_traced = torch.jit.is_tracing() or torch._guards.active_fake_mode()  # type: ignore[attr-defined, no-untyped-call]
         if is_traced:
             raise RuntimeError(
@@ -344,12 +363,14 @@ class Ranker(ConnectedModule):
         # A refresh tells old_weights before it serves. So whoever sees the new copy sees that weights were replaced.
         serving = refresher.serving
         assert serving
-        if serving[1].check.is_done() and not refresher.old_weights.may_be_held():
+        shapes = refresher.outside.shapes
+        is_new = shapes.are_watched and shapes.are_new(args, kwargs)
+        if serving[1].check.is_done() and not is_new and not refresher.old_weights.may_be_held():
             return *serving, None
         with refresher.old_weights.lock:
             serving = refresher.serving
             assert serving
-            return *serving, refresher.old_weights.trace(anyway=not serving[1].check.is_done())
+            return *serving, refresher.old_weights.trace(anyway=is_new or not serving[1].check.is_done())
 
     def _refresh_if_overdue(self) -> None:
         with self._refresher.lock:
@@ -377,7 +398,7 @@ class _Refresher:
         self.lock = threading.RLock()
         self.serving: tuple[ModelCopy, calls.Scope] | None = None
         self.old_weights = OldWeights()
-        self.outside = Outside()
+        self.outside = Outside(self.old_weights)
         #: Those that may still have calls.
         self.scopes: list[weakref.ref[calls.Scope]] = []
         self.has_answered = False  # whether a traced call has

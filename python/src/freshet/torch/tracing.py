@@ -16,6 +16,11 @@ from torch.utils._python_dispatch import TorchDispatchMode, _get_current_dispatc
 _Key = torch._C.DispatchKey
 _AUTOCAST = torch._C.DispatchKeySet(_Key.AutocastCPU).add(_Key.AutocastCUDA)
 _AUTOCAST_AND_VIEWS = _AUTOCAST.add(_Key.ADInplaceOrView)
+#: They take a shape, a type or a device from a tensor, and none of its values.
+_TAKE_ONLY_A_FORM = {
+    getattr(torch.ops.aten, name).default
+    for name in ("new_zeros", "new_ones", "new_full", "zeros_like", "ones_like", "full_like")
+}
 
 #: Inside it, this thread runs the functions that a model has compiled as they are written. Older PyTorch lacks it.
 uncompiled = getattr(eval_frame, "_use_eager_on_nested_compile", contextlib.nullcontext)
@@ -92,10 +97,14 @@ class Trace(TorchDispatchMode):
         self._derived: dict[Memory, frozenset[Memory]] = {}
         #: What the call has read and not made, each with its count of writes at that time.
         self.read: dict[Storage, tuple[Memory, int]] = {}
+        #: The type and shape of each, by which an error names it.
+        self.forms: dict[Storage, tuple[torch.dtype, torch.Size]] = {}
         self.written: set[Storage] = set()
         #: What it has made from no tensor that it was given or has found, each with its count of writes.
         self.from_nothing: dict[Storage, int] = {}
         self.made: set[Storage] = set()
+        #: Whether a tensor of a list's or an array's numbers counts as made from nothing. They may be copied weights.
+        self.trusts_arrays = True
 
     def start(self) -> None:
         """`with` would set flags of the whole process, which two threads can leave set for good."""
@@ -124,7 +133,9 @@ class Trace(TorchDispatchMode):
         is_new = operator is torch.ops.aten.lift_fresh.default  # It announces a tensor of Python's or NumPy's data.
         for tensor in _tensors_in((*args, *kwargs.values()) if kwargs else args):
             storage = self.note_read(tensor, is_new=is_new)
-            given += [] if is_new else [storage]
+            given += [] if is_new or operator in _TAKE_ONLY_A_FORM else [storage]
+            if is_new and not self.trusts_arrays and tensor.numel() > 1:
+                given.append(None)
             more = self._sources.get(storage) if storage else None
             if more is None:
                 has_input = True
@@ -148,10 +159,11 @@ class Trace(TorchDispatchMode):
         if not span:
             return None
         if self._replaced.overlap(span):
-            raise stale_read()
+            raise stale_read(tensor.dtype, tensor.shape)
         storage = weakref.ref(tensor.untyped_storage())
         if not (is_new or storage in self.made or storage in self._sources or storage in self.read):
             self.read[storage] = Memory(storage, span), writes_to(tensor)
+            self.forms[storage] = tensor.dtype, tensor.shape
         return storage
 
     def _note_result(self, result: object, given: list[Storage | None], *, is_mutable: bool) -> None:
@@ -175,11 +187,13 @@ class Trace(TorchDispatchMode):
             del self._sources[memory.storage], self._derived[memory]
 
 
-def stale_read() -> ValueError:
+def stale_read(dtype: torch.dtype, shape: torch.Size) -> ValueError:
     return ValueError(
         "the call has read a weight that the Ranker has replaced, or a tensor outside the model that an earlier call "
         "may have computed from one: reach all weights through self, and keep caches in self, not in a global variable "
-        "or a closure. Pass a recurrent state or a table of your own as an argument, or list it in fixed"
+        "or a closure. Pass a recurrent state or a table of your own as an argument, or list it in fixed. "
+        f"The tensor is a {dtype} of shape {tuple(shape)}. If it is a mask or a table of positions, keep it in self, "
+        "or return it from a function under functools.lru_cache that takes only sizes, a dtype and a device"
     )
 
 

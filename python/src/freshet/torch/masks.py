@@ -1,0 +1,110 @@
+"""Finds where a model's code may keep a mask or a table of positions, so that its making can be watched.
+
+An entry of functools.lru_cache can be made again at any time. A variable cannot, so the call that fills it must be
+traced, and that is most often a call whose inputs have new shapes. Nothing here decides what is trusted: a wrong guess
+costs a traced call or a refusal, and never a wrong answer.
+"""
+
+import contextlib
+import functools
+import gc
+import itertools
+import types
+from collections.abc import Callable, Hashable, Iterable, Iterator
+from typing import Any
+
+import torch
+
+from freshet.torch.closures import class_attributes, globals_used, instructions_of, is_library, values_of
+from freshet.torch.tracing import has_memory
+
+_CACHED_FUNCTION = type(functools.cache(len))
+_PLAIN = {int, float, bool, str, type(None), torch.dtype, torch.device, torch.Size}
+#: A model that has met so many shapes gets no more traced calls for new ones.
+_MOST_SHAPES = 4096
+
+
+def cached_entries(objects: Iterable[object]) -> Iterator[tuple[list[torch.Tensor], Callable[[], object]]]:
+    """For each entry of a cached function whose arguments are plain, its tensors and a way to compute it again."""
+    functions: list[Any] = [each for each in objects if type(each) is _CACHED_FUNCTION]
+    for function in functions:
+        # A cache without a limit is a dict of results. One with a limit also lists each key just before its result.
+        parts = gc.get_referents(function)
+        entries = [
+            each for part in parts if type(part) is dict and part is not vars(function) for each in part.copy().items()
+        ]
+        if function.cache_info().maxsize is not None:
+            keys = {id(key) for key, _ in entries}
+            entries = [(key, result) for key, result in itertools.pairwise(parts) if id(key) in keys]
+        for key, result in entries:
+            args, kwargs = _arguments_in(key)
+            if (tensors := tensors_in_result(result)) and _is_plain((*args, *kwargs.values())):
+                yield tensors, functools.partial(function.__wrapped__, *args, **kwargs)
+
+
+def tensors_in_result(result: object) -> list[torch.Tensor]:
+    return [each for each in (result, *values_of(result)) if isinstance(each, torch.Tensor) and has_memory(each)]
+
+
+def _arguments_in(key: object) -> tuple[list[Any], dict[str, Any]]:
+    """A key has the positional arguments, then a marker and each name and value, then with typed=True their types."""
+    parts = [each for each in (key if type(key) is tuple else (key,)) if not isinstance(each, type)]
+    marker = next((at for at, each in enumerate(parts) if type(each) is object), len(parts))
+    return parts[:marker], dict(zip(map(str, parts[marker + 1 :: 2]), parts[marker + 2 :: 2], strict=False))
+
+
+def _is_plain(value: object) -> bool:
+    return all(map(_is_plain, value)) if type(value) is tuple else type(value) in _PLAIN
+
+
+class Shapes:
+    """The shapes of inputs that a traced call has had. It is used only if the model's code has a variable to fill."""
+
+    def __init__(self) -> None:
+        self.are_watched = False
+        self._seen: set[Hashable] = set()
+
+    def note_code(self, objects: Iterable[object]) -> None:
+        self.are_watched = self.are_watched or any(map(_has_a_variable_to_fill, objects))
+
+    def are_new(self, args: object, kwargs: object) -> bool:
+        return len(self._seen) < _MOST_SHAPES and self.of(args, kwargs) not in self._seen
+
+    def of(self, args: object, kwargs: object) -> Hashable:
+        return _shapes_of((args, kwargs)) if self.are_watched else None
+
+    def add(self, shapes: Hashable) -> None:
+        if len(self._seen) < _MOST_SHAPES:
+            self._seen.add(shapes)
+
+
+def _shapes_of(value: object, depth: int = 5) -> Hashable:
+    """An argument that is a whole number may be a length, and one that is a bool may choose a branch."""
+    if isinstance(value, torch.Tensor):
+        return None if value.is_nested else (value.shape, value.dtype, value.device)
+    if type(value) in (int, bool):
+        return value if depth >= 3 else None
+    return tuple([_shapes_of(each, depth - 1) for each in values_of(value)]) if depth else None
+
+
+def _has_a_variable_to_fill(code: object) -> bool:
+    if issubclass(type(code), type):
+        assert isinstance(code, type)
+        return any(_may_hold_masks(value) for name, value in class_attributes(code) if not name.startswith("__"))
+    if type(code) is not types.FunctionType or is_library(code.__globals__.get("__name__")):
+        return False
+    for this, following in itertools.pairwise(instructions_of(code.__code__)):
+        is_nonlocal = following.opname == "STORE_DEREF" and following.argval in code.__code__.co_freevars
+        is_of_a_global = following.opname == "STORE_ATTR" and this.opname == "LOAD_GLOBAL"
+        if following.opname == "STORE_GLOBAL" or is_nonlocal or is_of_a_global:
+            return True
+    named = [*globals_used(code), *(code.__defaults__ or ())]
+    for cell in code.__closure__ or ():
+        with contextlib.suppress(ValueError):  # It is empty.
+            named.append(cell.cell_contents)
+    return any(map(_may_hold_masks, named))
+
+
+def _may_hold_masks(value: object) -> bool:
+    """A list or a dict that has numbers or strings is taken for settings."""
+    return issubclass(type(value), (dict, list)) and {int, float, bool, str}.isdisjoint(map(type, values_of(value)))
