@@ -32,7 +32,7 @@ Microseconds for a call by `python/bench/torch_ranker.py`, in one run on a very 
 The rule refused a mask that an untraced call had cached ([882](bugs/882-cached-mask-is-refused.md)). A tensor is now trusted whenever a trace has seen its bytes being made without weights, and there are two more occasions to see that.
 
 - **An entry of `functools.lru_cache` is computed again** under a trace that raises at any weight. It is trusted if the function has read only trusted tensors and gives the same bytes. Calls cost nothing more.
-- **A call with new input shapes is traced,** if the model's code has a variable to fill. Such a call does not trust a tensor that comes from a list or an array, since copied weights would otherwise have passed where they raised before.
+- **A call with new input shapes is traced,** if the model's code has a variable to fill. Such a call does not trust a tensor that comes from a list or an array, since copied weights would otherwise have passed where they raised before. Comparing the shapes costs each call of such a model 3 µs for one tensor and 6 µs for five, on a busy machine.
 
 A mask is hashed when it is first trusted, so that a later write through `.data` shows. These options were weighed, and not built:
 
