@@ -138,6 +138,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Fewer messages and wake-ups in the origin](fewer-messages.md)
 - [The origin under many trainers](the-origin-under-many-trainers.md)
 - [Epochs](epochs.md)
+- [Testing the epochs, queues and readers' limits](testing-the-queues-and-epochs.md)
 - [An overloaded origin takes rows last](taking-rows-last.md)
 - [A thousand tables, and a relay's restart](many-tables-and-quick-restarts.md)
 - [What the origin holds beside its rows](the-origins-memory.md)
