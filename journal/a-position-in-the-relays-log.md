@@ -59,6 +59,56 @@ A receiver that cannot decode a block, or falls off the log, has its tail put in
 ## Tests
 
 - `fanout`'s stories and its simulation run a model of a region: two to four relays of which any may import, restarts from old disks, rolled-back memory, lost rows, gaps, failed blocks and flipped bits.
-  After each step, every claimed position is checked against the rows that it was given for. Ten planted bugs are caught, each on 2 to 100 of 100 seeds.
+  After each step, every claimed position is checked against the rows that it was given for. It has passed 20,000 seeds, in which 237,000 sessions resumed. Ten planted bugs are caught, each on 2 to 100 of 100 seeds.
 - `feed/rejoin_test.go` has the same cases with real blocks of exact rows, and the whole cluster's simulation runs the wiring.
   Its `TestNoHostComparesWhenItPausesOrItsRelaysChange` allows a host no comparison through a cut, deaths, a return and a change of relays, with and without a mesh and a full link.
+- We planted six bugs in the wiring, and ran 24 seeds of the whole cluster's simulation on each. Four were caught: resuming at the log's end, leaving no gap, keeping positions after damage, and ignoring the horizon.
+  Rejoining without comparing the layers was not, so `TestFaultsWhileSessionsInARegionKeepBreaking` was added, and catches it. It catches the sixth, positions that are given while rows wait, only from seed 63 on. A unit test holds that one.
+
+## What was measured
+
+On a virtual machine of 32 AMD EPYC cores, **one run each**. Its cores waited 110 to 400 core-seconds in each run for their host, so these figures are poor ones. The new program has the images and the bit planes too.
+
+| program | `bench/shard` | outcome |
+|---|---|---|
+| `b66370e3` | `wide --rate 600000 --seed 71` | **fails**, 58 s behind. A host takes 1.28 µs a row while it skips rows, and a relay 7.0 |
+| with the log | `wide --rate 700000 --seed 73` | holds, at most 0.17 s behind. A host takes 1.14 µs, a relay 4.26, and the stand-in 3.9 |
+| with the log | `wide --rate 960000 --seed 71` | **no result**: the machine's first run, whose load took 48 s. It was stopped at 125 s, before its checks |
+| with the log | `faults --rate 600000 --seed 72` | caught up 24.8 s after the pause, 1.95 after the relay's death, 32.8 after its return and 62.4 after the crash. It was stopped at 200 s, before its last checks and its verdict |
+
+So the shard now recovers from each fault while the writes go on, but only the relay's death meets its target, and that at 600,000 rows a second and not 960,000.
+At these costs 21 nodes and the stand-in fill 32 cores at about 940,000, so 1.2 million needs cheaper hosts, whatever the log does.
+
+On four cores, with smaller shapes:
+
+| shape | outcome |
+|---|---|
+| 5 hosts, 6 partitions, 1 million rows, 200,000 a second | passes. 3.6 s after three hosts' pause, 0.56 after the death, 7.4 after the return, 10.1 after the crash |
+| 2 hosts, 19 partitions, 2 million rows, 300,000 a second | 3.1 to 3.7 s after one host's pause, in four pauses. Each of its sessions that we looked at had rejoined |
+| the first shape, `wide` at 300,000, under `perf` | logging takes 0.5% of a relay's CPU, the joint audit 0.9%, and positions under 1% of a host's |
+
+We did not measure the joint audit against the old one, nor the log without the planes.
+
+## What is next
+
+1. **Find out why 12 hosts took 24.8 s.** Their CPU accounts for about 8. We do not know whether they rejoined: no metric or log line says so yet. A lead: the log's limit went by an account that is settled every 12 s,
+   and the pause began 5 s after the load. Commit `a64973d1`, which is not in the main line yet, goes by the present size. In one small run it took the sessions that compared from 89 to 76.
+   Another: a host that reconnects subscribes to both relays for a moment, and each starts to send it the whole tail.
+2. **Take in commit `03605e07`,** which has `TestFaultsWhileSessionsInARegionKeepBreaking`. It has passed 300 seeds. The whole cluster's simulation has not had its thousands yet.
+3. A relay's return took 33 s. It compares with its sibling in both directions, and has no position on its disk.
+
+## Why the backlog for each host is still there
+
+The plan was to delete it, with `bases.go`, `recode.go` and `mux/catchup.go`. A host that has a position never gets an entry in it now. But a host without one does, while it is filled or compared, and so does a host whose network is thinner than the blocks.
+We switched the two files off in turn, and ran the simulation's tests of catching up:
+
+| switched off | what fails |
+|---|---|
+| coding blocks again | A paused host with a fifth more room than the blocks take, and a short log, is 42 s stale under a bound of 6. A fill on a card thinner than the blocks leaves the frontier 59 s old. |
+| forwarding beside any backlog | Those two, at 16 s and 49 s. And a fill that lasts five times the log's span does not end. |
+
+Two things would have to be built first:
+
+1. **A tail that can be applied beside an image.** A receiver must skip the rows of keys that its image has not reached. Bit planes allow that row by row. Exact and `int8` rows keep the link's code, in which one missing base fails the block,
+   so they need a local form with a length and a sum for each row. Sending them raw during a fill is what the backlog does already.
+2. **Rounds for a host that cannot keep up.** A log does not merge changes, so such a host needs something that does. A scan for the rows above its frontier would need no memory, but reads the whole partition in each round.
