@@ -10,6 +10,9 @@
 | the comparison | Both ends read each row again, to find that it had just been sent | None where the receiver had no row |
 | the receiver, ns a row, with no network | 1,139 and the comparison | 780, of which 430 is the kernel clearing pages (`BenchmarkImage`, on busy cores) |
 
+With rows [staged in one pass](a-row-in-one-pass.md), on quieter cores, the receiver took 240 to 400 ns. In real processes the relay's one goroutine is then the limit.
+A fifth of it went to searching the backlog for every row, and a sixth to finding each row again for its second check. Both are gone.
+
 An image is ordinary blocks of raw rows. A format of its own, by slot, would save the sender about 150 ns a row. But the receiver's last key would then say nothing of how far it had got, and it would need its own checksums, log records and forwarding.
 
 **Resuming needs no state.** The receiver says up to which key it has rows. The rest is an image again, from any relay, and even after a clean restart. Images go first, so each session gains on the last.
@@ -28,6 +31,8 @@ Images alone did not end it, in real runs. Each of these was found in turn:
 3. An idle relay overtook the fill with a second session, which compared. The host then kept that one, and dropped the fill. A slow fill is now moved, and only if it is eight times slower than the idle relay was.
 4. A partition that was filled forwards blocks, with 32 turns for each of a fill's. A fill now gets as many bytes as one such stream.
 5. Blocks go ahead of a backlog and of a comparison. On a card that is thinner than the blocks, the backlog got a sixteenth and the comparison nothing. Such a session now [sends a round of raw rows](../internal/feeding/feed/outrun.go).
+
+With all five the host is ready after 102 s, in one run. It has been sent 183 MB, since the partitions that were filled first go on taking blocks.
 
 For the last, this is the host's greatest age in two simulated minutes, where one round takes 16 s (`TestAFillEndsOnACardThatIsThinnerThanTheBlocks`):
 

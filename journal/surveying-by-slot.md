@@ -15,3 +15,15 @@ The sender's parts are tiny messages with no answer, so the receiver works besid
 
 **Wrong guesses.** Two old tests found what we had missed. A range of chosen keys may hold a whole table, and a surveyed sum let it be listed, and walked under the lock in one go. Such a range is now read again and narrowed.
 And an empty receiver lists every range, so many ranges are asked about at once only after an answer in which few differed.
+
+## Where the time goes
+
+`bench/shard large`, cut to 8 million rows, with everything on four cores. These are the seconds from the sibling's subscription to its first rows, for a partition of 4 million.
+
+| | the survey | the ranges that differ | in all | runs |
+|---|---|---|---|---|
+| the survey alone | 0.5, 0.6 | 2.0, 2.4 | 2.5, 3.1 | 2 |
+| and no search of the backlog for a row that the receiver's frontier covers | 0.3 | 0.9 | 1.3 | 1 |
+
+We had expected few ranges to differ. But some thousands of rows are in flight, so at this size about half of the 8,192 ranges do, and both ends read those again. That part should not grow with the table.
+To remove it, a survey could keep the rows above the frontier while they are few, and list and reconcile from those. That was not built.
