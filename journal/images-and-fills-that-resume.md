@@ -41,3 +41,13 @@ For the last, this is the host's greatest age in two simulated minutes, where on
 | without rounds | 129, and rising |
 | with rounds | 79: the other partition's blocks took the turns |
 | with turns for them too | 34 |
+
+## Against the targets
+
+| | target | measured |
+|---|---|---|
+| `large`: a crashed host is ready after | 15 s | **Not run at its size.** With 8 of its 26 million rows, and all processes on four cores: 5.1 to 6.4 s in four runs. In proportion that is 17 to 21 s |
+| `large`: rows stop at a relay's death for | 3 s | Not run at its size. [1.3 s](surveying-by-slot.md) with 8 million |
+| `faults`: 19 crashed hosts are ready after | 60 s, at 960,000 rows a second | **Missed:** 62 s at 600,000, in one run on 32 cores that waited much for their machine. It was cut off before its last check |
+
+**Next.** Play both on a quiet machine. An image is made by one goroutine for each connection, under the partition's write lock, and is copied four times on its way out. A host with a small heap spends an eighth of its time in the collector, on the frames' buffers.
