@@ -6,12 +6,13 @@ import "time"
 // receiver's frontier would stand still with it. Raw rows merge while they wait, so a round of them ends however fast they change.
 
 // stopOutrun follows each logged block. A session in either state that has also fallen far behind the log stops forwarding,
-// and sends every row that it then lacks raw, before it tries again.
+// and sends every row that it then lacks raw, before it tries again. So does any session that still needs a block when that expires.
 func (p *Partition) stopOutrun(now time.Duration) {
 	log, limit := &p.log, p.tailLimit()
 	for i := len(log.readers) - 1; i >= 0; i-- {
 		s := log.readers[i]
-		if waits := s.hasLongBacklog() || s.Comparing() && !s.rejoined; waits && log.SizeFrom(s.cursor.Unacknowledged).Memory > limit {
+		waits := s.hasLongBacklog() || s.Comparing() && !s.rejoined
+		if oldest := s.cursor.Unacknowledged; waits && log.SizeFrom(oldest).Memory > limit || p.hasExpired(now, oldest) {
 			s.stopForwarding(now)
 			s.rawUntil = p.Rows.Frontier
 		}
