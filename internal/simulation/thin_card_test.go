@@ -3,15 +3,29 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"github.com/larkfeed/freshet/knownbug"
 )
 
-// A few rows of a large table are rewritten all the time, and the host's card carries half of their blocks.
-// The relay's log could hold more than a bound of those. But a round of the raw rows takes under a second.
+// The relay's log could hold more than a bound of blocks. But a round of the raw rows takes about a second.
 func TestAHostThatLosesGroundInTheLogIsSentItsRowsBeforeTheBound(t *testing.T) {
 	t.Parallel()
+	rewriteRowsBehindAThinCard(t, 80)
+}
+
+// A round takes about a third of the bound, which is too long once the host has lagged for a target.
+func TestAHostThatLosesGroundInTheLogHasTimeForALongRound(t *testing.T) {
+	if knownbug.StillFails(t, "east-host-0 refuses") {
+		return
+	}
+	rewriteRowsBehindAThinCard(t, 160)
+}
+
+// rewriteRowsBehindAThinCard expects a host to stay ready, though its card carries only half of the blocks of some rows that change all the time.
+func rewriteRowsBehindAThinCard(t *testing.T, rows int) {
 	w := newForwardingWorld(t, 6)
 	w.auditEvery = 0
-	train, _ := w.smallSteps(80)
+	train, _ := w.smallSteps(rows)
 	w.run(target, train)
 	w.localRate = w.blockRate(train) / 2
 	w.stop(w.named("east-relay-1"))
