@@ -460,6 +460,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 735: [A salvage of a term's other future can prove a receipt](735-other-future-proves-a-receipt.md)
 - 740: [A checkpoint that was short of room hid a loss within one second](740-short-checkpoint-hides-a-loss.md)
 - 741: [A relay that one resumed group has fed witnesses for another](741-fed-relay-witnesses-for-another-group.md)
+- 742: [A rollback to a time of wrong clocks went to the minute before](742-wrong-clock-falls-back-to-a-minute.md)
 - 750: [A node passes `/readyz` while a clock's jump makes it refuse](750-ready-while-a-jump-refuses.md)
 - 760: [A trainer with the wrong weights replaced the live model](760-wrong-weights-replace-the-model.md) (fixed in part)
 - 761: [Noise on rows that no step had trained was published](761-noise-on-untrained-rows.md)
@@ -478,6 +479,9 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 880: [A relay replayed its log past its memory limit](880-replay-past-the-memory-limit.md)
 - 881: [A full host kept a retired release](881-full-copy-hears-of-no-drop.md)
 - 882: [A Ranker refuses a mask that a function has cached](882-cached-mask-is-refused.md)
+- 900: [One stall failed batches that had half of their time left](900-one-stall-fails-batches.md)
+- 901: [A few lookups with short deadlines made an idle host seem overloaded](901-hasty-lookups-hold-back-others.md)
+- 902: [A writer that shared hot rows with another hardly cleared its backlog](902-overtaken-lane-shrinks-its-window.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
