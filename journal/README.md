@@ -233,6 +233,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against salvages and resumes](tries-against-salvages-and-resumes.md)
 - [Tries against mirrors, rankers and settings](tries-against-mirrors-and-rankers.md)
 - [Tries against the last fixes](tries-against-the-last-fixes.md)
+- [Tries against the relays' log](tries-against-the-relays-log.md)
 - [Tries against the memory stop](tries-against-the-memory-stop.md)
 - [Second tries against rankers and releases](second-tries-against-rankers-and-releases.md)
 - [A new user's first hour with rollbacks, models, checkpoints and the chart](a-new-users-first-hour.md)
