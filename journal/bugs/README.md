@@ -478,9 +478,8 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 830: [A link's receive buffer doubled each time that it was released](830-receive-buffer-doubled.md)
 - 880: [A relay replayed its log past its memory limit](880-replay-past-the-memory-limit.md)
 - 881: [A full host kept a retired release](881-full-copy-hears-of-no-drop.md)
-- 882: [A Ranker refuses a mask that a function has cached](882-cached-mask-is-refused.md)
-- 890: [A host that cannot keep up with the blocks lags to the end of its relay's log](890-slow-host-lags-in-the-log.md) (fixed in part)
 - 882: [A Ranker refuses a mask that a function has cached](882-cached-mask-is-refused.md) (fixed in part)
+- 890: [A host that cannot keep up with the blocks lags to the end of its relay's log](890-slow-host-lags-in-the-log.md) (fixed in part)
 - 900: [One stall failed batches that had half of their time left](900-one-stall-fails-batches.md)
 - 901: [A few lookups with short deadlines made an idle host seem overloaded](901-hasty-lookups-hold-back-others.md)
 - 902: [A writer that shared hot rows with another hardly cleared its backlog](902-overtaken-lane-shrinks-its-window.md)
