@@ -94,7 +94,7 @@ We did not measure the joint audit against the old one, nor the log without the 
 1. **Find out why 12 hosts took 24.8 s.** Their CPU accounts for about 8. We do not know whether they rejoined: no metric or log line says so yet. A lead: the log's limit went by an account that is settled every 12 s,
    and the pause began 5 s after the load. Commit `a64973d1`, which is not in the main line yet, goes by the present size. In one small run it took the sessions that compared from 89 to 76.
    Another: a host that reconnects subscribes to both relays for a moment, and each starts to send it the whole tail.
-2. **Take in commit `03605e07`,** which has `TestFaultsWhileSessionsInARegionKeepBreaking`. It has passed 300 seeds. The whole cluster's simulation has not had its thousands yet.
+2. **Take in commit `03605e07`,** which has `TestFaultsWhileSessionsInARegionKeepBreaking`. It has passed 1,200 seeds. The other worlds of the whole cluster's simulation have had only their usual ones.
 3. A relay's return took 33 s. It compares with its sibling in both directions, and has no position on its disk.
 
 ## Why the backlog for each host is still there
