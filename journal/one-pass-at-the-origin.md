@@ -43,7 +43,14 @@ A profile of a whole cluster put 13 of 27 µs in applying, notes, choosing and c
 - A follower removes a noted row after one search, and not two.
 - The cohorts' rates have an array of their own, of 3 KB in place of 29.
 
-None of these changes which row is sent when.
+None of these changes which row is sent when. In two profiles of a small cluster, one before and one after:
+
+| µs a row | applying | followers' notes | choosing and coding | mean staleness, s |
+|---|---|---|---|---|
+| with one pass only | 5.16 | 1.41 | 5.96 | 26.66 |
+| and these | 4.72 | 1.22 | 5.16 | 26.75 |
+
+That is a ninth of those stages, and backlogs are still over a third of an exact row's cost. We saw no design that halves it without giving up each region's own order, or a follower's bases.
 
 ## Disk
 
@@ -56,9 +63,28 @@ Of the 1,584 bytes, 802 were log, 365 checkpoints and 417 history.
 | History on two members | 139 | A reader wants two members to agree, so one lost disk would leave a rollback unchecked |
 | Code history or checkpoints | up to 300, for rounded rows | About 0.4 µs for each row written, and little gain for exact rows |
 
+Counters in `disk` gave these bytes for a row, in one run each of `cost --size 128MB --speed 60 --regions 1 --copies 2 --precision auto` with 130 s measured. Checkpoints are counted over whole cycles.
+
+| | log | checkpoints | history | all |
+|---|---|---|---|---|
+| 14cd57cf | 832 | 388 | 418 | 1,637 |
+| 5660b913 | 817 | 192 | 418 | 1,427 |
+
+The log's 15 bytes are not from this work.
+
 **What it costs.** A start replays up to four times the node's rows, where it replayed twice. That was not timed. The log takes as much room.
 So a node does it only while it has twice its rows free beyond that, and few tombstones, whose memory waits for a checkpoint. Otherwise it does as [before](what-the-log-costs.md#half-as-many-checkpoints).
 The log's files are all kept as spares meanwhile, or half of the log would go to fresh pages, which costs about what the checkpoints saved.
 
+**We overlooked folders in memory.** Their free room is not the machine's. After 55 s of `cost --speed 24` on 128 GB, 23 GB were left, against the reference's 32, and the log could have taken 12 more.
+Such a folder now keeps the long log only while memory is ample. So `cost` at its full size saves in every other round, as before.
+
 Our first rule allowed one tombstone in 32 rows and no more. The simulations have a dozen rows, so they took the new path only now and then, and the test of rounds counted 26 saves against its limit of 25.
 A thousand tombstones are no memory to speak of, so the rule now allows those too. The test's limits are unchanged.
+
+## Next
+
+- Notes take 24 bytes for each row sent, a seventh of an exact row's log. One table for a run of rows, and versions as differences, would halve that. We estimate 0.15 µs.
+- `nextInTurn` files about as many rows again as it sends, at about 0.5 µs a row. A longer `recheckWithin` would save some, and must be weighed against staleness.
+- The encoder takes 0.9 µs for a rounded row, and no function of it has over 0.1. We left it alone.
+- In the small cluster, most of what is left of a rounded row's cost is the kernel's: sockets, the lab's shaper and wake-ups.

@@ -24,6 +24,8 @@ const (
 	mostSkippedRounds = 3
 	fewTombstones     = 1024
 	rowsPerTombstone  = 32
+	// A folder in memory also takes spareRoundsOfMemory, since the other processes of the machine may be growing too.
+	spareRoundsOfMemory = 8
 	// maxHeaderBytes has room for the outline of a million terms.
 	maxHeaderBytes = 128 << 20
 
@@ -151,6 +153,11 @@ func (n *Node) affordsLongLog() bool {
 		rows, tombstones = rows+g.condition.Rows, tombstones+g.condition.Tombstones
 	}
 	usual := n.roundBytes()
+	if n.options.SpareMemory != nil {
+		if spare, known := n.options.SpareMemory(); !known || spare < float64(spareRoundsOfMemory*usual) {
+			return false
+		}
+	}
 	return usual > n.options.CheckpointBytes && n.rounds.free > 2*usual && tombstones <= fewTombstones+rows/rowsPerTombstone
 }
 

@@ -23,14 +23,21 @@ func TestANodeSavesInEveryFourthRoundOnlyIfItCanAffordTheLog(t *testing.T) {
 		held, free int64
 		tombstones int
 		want       string
+		// memory is what the machine has to spare, if the folder lies in memory.
+		memory float64
 	}{
-		"ample room":      {held, 3 * held, rows / 100, "S---S---S"},
-		"many tombstones": {held, 3 * held, rows / 10, "S-S-S-S-S"},
-		"little room":     {held, held, 0, "SSSSSSSSS"},
-		"a small model":   {held / 100, 3 * held, 0, "SSSSSSSSS"},
+		"ample room":      {held, 3 * held, rows / 100, "S---S---S", 0},
+		"many tombstones": {held, 3 * held, rows / 10, "S-S-S-S-S", 0},
+		"ample memory":    {held, 3 * held, 0, "S---S---S", 20 * held},
+		"little memory":   {held, 3 * held, 0, "S-S-S-S-S", 4 * held},
+		"little room":     {held, held, 0, "SSSSSSSSS", 0},
+		"a small model":   {held / 100, 3 * held, 0, "SSSSSSSSS", 0},
 	} {
 		n := &Node{options: Options{CheckpointBytes: 64 << 20}, rounds: rounds{free: c.free, freeAfter: c.free}}
 		n.groups = []*group{{condition: Condition{Held: c.held, Rows: rows, Tombstones: c.tombstones}}}
+		if c.memory > 0 {
+			n.options.SpareMemory = func() (float64, bool) { return c.memory, true }
+		}
 		got := ""
 		for round := range len(c.want) {
 			n.planRound(time.Duration(round)*time.Hour, false)

@@ -76,6 +76,8 @@ type Options struct {
 	CheckpointBytes int64
 	// LongestRest is how long changes may wait for a checkpoint while the log hardly grows.
 	LongestRest time.Duration
+	// SpareMemory is nil unless the folder lies in memory. It then says how much more of that the machine can give.
+	SpareMemory func() (bytes float64, known bool)
 	// CacheBytes is the most of their newest entries that the node's members keep in memory, together.
 	CacheBytes int64
 	// AuditEvery is how often a leader does as Node.Audit says. Zero is never.
