@@ -82,6 +82,18 @@ Such a folder now keeps the long log only while memory is ample. So `cost` at it
 Our first rule allowed one tombstone in 32 rows and no more. The simulations have a dozen rows, so they took the new path only now and then, and the test of rounds counted 26 saves against its limit of 25.
 A thousand tombstones are no memory to speak of, so the rule now allows those too. The test's limits are unchanged.
 
+## Against the reference
+
+**The targets of 0.7 with `auto` and 0.85 with exact rows were not shown.** Six runs of `cost --speed 24` at full size were all cut off at 135 s, in their last checks: allow 200.
+These runs have an eighth of that rate, on four busy cores: 256 MB, three partitions, no plain hosts, 27 s of warm-up and 20 measured. They include all other work since the reference.
+
+| | b66370e3, µs a row | 85cfbe8b | ratio | mean staleness, s | memory over the model |
+|---|---|---|---|---|---|
+| exact | 23.7, 25.9 | 21.7, 23.2 | 0.92, 0.89 | 25.3, 26.5 to 24.6, 25.9 | 6.16, 6.24 to 6.12, 6.17 |
+| `auto` | 15.8 | 14.9 | 0.95 | 0.033 to 0.025 | 5.34 to 5.45 |
+
+Two more pairs do not compare. In one, the new code's run was cut off at 90 s, and the reference took 24.4 µs. In the other the reference never got to shared blocks, and took 27.7 against 14.8.
+
 ## Next
 
 - Notes take 24 bytes for each row sent, a seventh of an exact row's log. One table for a run of rows, and versions as differences, would halve that. We estimate 0.15 µs.
