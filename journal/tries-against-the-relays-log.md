@@ -1,6 +1,6 @@
 # Tries against the relays' log
 
-A model that wrote none of it tried to make a host serve a missing, old, unpublished or backward row, or refuse needlessly. It found no wrong row, and [one outage](bugs/890-slow-host-lags-in-the-log.md).
+A model that wrote none of it tried to make a host serve a missing, old, unpublished or backward row, or refuse needlessly. It found no wrong row that the feed caused, and [one outage](bugs/890-slow-host-lags-in-the-log.md). One run of the audit failed at the origin.
 All runs were on three to seven busy cores, so they say little of how fast hosts catch up.
 
 ## What held
@@ -13,6 +13,16 @@ All runs were on three to seven busy cores, so they say little of how fast hosts
 | About 70 new seeds of three simulations of faults | The log was cut to 4 KB, an image's blocks to 3 rows, and ranges to 8 rows. Otherwise few of their sessions could fall off the log or be surveyed | No failure |
 
 A block of which a row was skipped also replays from a relay's folder, as plain rows or as planes.
+
+## What did not hold
+
+**`together` failed on seed 89003,** and was not run again. Three origin nodes lost power within 10 s, around a rollback's start and while group 1's seats were being moved.
+The rollback [failed part way and said so](../docs/rollback.md#history), since only one node had kept that group's changes from some moment on. Each later try was refused for that, and asked for `--trust-one-copy`, which the audit does not give.
+The audit then reported `hang`, and `published`, `absent`, `scan` and `fencing` too. The first wrong answers that it lists come just as that rollback ran, and some are the origin's, so they are probably restored rows of a rollback that it never recorded.
+That was not checked row by row, and does not explain `fencing`. Nor was it found why the other copies of the history were lost, or whether `cce6a6c3` keeps them.
+
+**`bench/shard faults` at 50,000 rows a second was cut off** in its last check, on seven overloaded cores, and gave no verdict. Hosts had caught up 4.3 s after the pause, 0.45 s after a relay's death and 7.2 s after its return.
+After the crash of all hosts they had not within the 60 s allowed.
 
 ## Changed tests
 
