@@ -16,10 +16,46 @@ A block of which a row was skipped also replays from a relay's folder, as plain 
 
 ## What did not hold
 
-**`together` failed on seed 89003,** and was not run again. Three origin nodes lost power within 10 s, around a rollback's start and while group 1's seats were being moved.
-The rollback [failed part way and said so](../docs/rollback.md#history), since only one node had kept that group's changes from some moment on. Each later try was refused for that, and asked for `--trust-one-copy`, which the audit does not give.
-The audit then reported `hang`, and `published`, `absent`, `scan` and `fencing` too. The first wrong answers that it lists come just as that rollback ran, and some are the origin's, so they are probably restored rows of a rollback that it never recorded.
-That was not checked row by row, and does not explain `fencing`. Nor was it found why the other copies of the history were lost, or whether `cce6a6c3` keeps them.
+**`together` failed on seed 89003,** and was not run again. Its record shows no lost row and no wrong answer. But a rollback could not finish, and that is a defect, which is not fixed.
+Three origin nodes lost power within 10 s, around the start of a rollback to 00:02:00. It restored five groups, and then [failed and said so](../docs/rollback.md#history), since only one node had kept group 1's changes from 00:02:08 on.
+Each later try asked for `--trust-one-copy`, which the audit does not give. So the writers stayed stopped, and both `hang` breaches are real.
+
+*The other breaches are the audit's mistake.* It records a rollback only once that has succeeded, so it knew of no publish that could have given the restored rows.
+The record has an export of the same moment, which `past` had held to the clients' writes. Each breach was compared with that.
+
+| checker | breaches | what they are |
+|---|---|---|
+| `published` | 1,082,941, of 7,346 rows | Each has the export's value. Each row has one such version, from 00:02:42 to 00:02:45, while the rollback was restoring |
+| `absent` | 149,663, of 145 rows | Each came after the rollback began, for a row that the export lacks |
+| `scan` | 5 | Each is for a row that the export lacks |
+| `fencing` | 36, all in rounded tables | Each has the export's value, which an acknowledged write had given it before 00:02:00. Each has the very version under which its group restored other rows |
+
+A rounded row is often sent the same bytes twice. For those 36 a replaced or stopped trainer had sent them too, with no acknowledgement, and the audit blamed the only such write that it knew.
+With the rollback added to the record, as an unanswered publish of the export's rows, the same checkers report only `hang`.
+At the end all 9,998 rows of the five groups were the export's. In group 1, 1,703 of 2,006 differed from it, and each of those was as a trainer or the earlier rollback had left it.
+
+*The defect is that a node never syncs the history of a group that it has left.* Only the saving of that group's image, or a clean stop, calls `undo.Log.Sync`. A member replays the rest from its Raft log, and a node that has left cannot.
+A rollback's pin does not sync the records either. Group 1's seats had moved four times, so much of its history was on such nodes:
+
+| node | had group 1 | its history from 00:02:08 to 00:02:17 |
+|---|---|---|
+| `origin-2` | throughout | Kept |
+| `origin-5` | 00:01:55 to 00:02:09, and from 00:02:17 | It had left. The second copy ends about when it did |
+| `origin-4` | 00:02:07 to 00:02:19, and from 00:02:25 | Lost with its power at 00:02:30. Its checkpoint of the group was still the snapshot of 00:02:25 |
+| `origin-1` | until 00:02:26 | Lost with its power at 00:02:39. It had checkpointed its other groups since it left this one |
+
+The export at 00:02:37 and the rollback's count, which need two copies, both passed between those two losses of power. That they took the files' contents is inferred from this and the code: the disks were not kept, and no test reproduces it yet.
+This breaks P94, whose limit is only the loss of the last copy. Whether `--trust-one-copy` would have finished was not tried.
+
+No commit since `ef9f990e` caused it. Package `undo`, and what calls its `Sync`, are the same there and in `cce6a6c3`.
+Rarer checkpoints need over 64 MiB of rows on a node, and these had a few. On a large node they do leave more history unsynced when it leaves a group.
+The one-pass commit changes how a row is recorded and not when that is synced, and every restored value was right. No node logged that it was slow, and group 1 had one leader throughout, so shedding had no part.
+
+Three changes would mend it, and none is made:
+
+- Sync a group's undo log when a node gives up its member, and before a snapshot replaces its rows. That must be durable before the Raft log is let go. Test it by moving a seat, cutting the old node's power, and reading its history.
+- Sync a log when a rollback first pins it, so that the copies which it has counted outlast a loss of power.
+- Have the audit record a rollback that fails, with the export's values, so that it reports `hang` alone. That alone would not make this run pass.
 
 **`bench/shard faults` at 50,000 rows a second was cut off** in its last check, on seven overloaded cores, and gave no verdict. Hosts had caught up 4.3 s after the pause, 0.45 s after a relay's death and 7.2 s after its return.
 After the crash of all hosts they had not within the 60 s allowed.
