@@ -99,7 +99,22 @@ func TestTheJournalListsEveryEntry(t *testing.T) {
 	}
 }
 
-// An open bug has a test that is expected to fail, and the README's known issues name those tests.
+// The first section of the known issues has a heading for each bug that loses data, gives a wrong answer or helps an attacker.
+func TestTheReadmeNamesEverySeriousIssue(t *testing.T) {
+	documents := read(t, ".md")
+	_, serious, found := strings.Cut(documents["docs/known-issues.md"], "\n## Lost data, wrong answers and security holes\n")
+	if !found {
+		t.Fatal("docs/known-issues.md has no section for the serious issues")
+	}
+	serious, _, _ = strings.Cut(serious, "\n## ")
+	for _, issue := range anchors(serious) {
+		if link := "docs/known-issues.md#" + issue; !slices.Contains(links(documents["README.md"]), link) {
+			t.Errorf("README.md must name this issue, and link to %s", link)
+		}
+	}
+}
+
+// An open bug has a test that is expected to fail, and the known issues name those tests.
 // The fault model names the rest, which show faults that are outside the promises.
 func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 	var marked []string
@@ -114,13 +129,12 @@ func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 	for _, source := range read(t, ".py") {
 		marked = append(marked, find(`(?s)mark\.xfail\(.*?\ndef (\w+)`, source)...)
 	}
-	_, issues, _ := strings.Cut(read(t, ".md")["README.md"], "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
+	issues := read(t, ".md")["docs/known-issues.md"]
 	_, faultModel, _ := strings.Cut(read(t, ".md")["docs/guarantees.md"], "\n## Fault model\n")
 	named := find("`((?:Test|test_)\\w+)`", issues+faultModel)
 	for _, test := range marked {
 		if !slices.Contains(named, test) {
-			t.Errorf("%s is expected to fail: describe its bug under \"Known issues\" in README.md", test)
+			t.Errorf("%s is expected to fail: describe its bug in docs/known-issues.md", test)
 		}
 	}
 	for _, test := range named {

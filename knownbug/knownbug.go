@@ -7,7 +7,7 @@
 //		...
 //
 // The test still runs, in a process of its own. It counts as passed only if it fails there, and in the expected way.
-// So whoever fixes the bug has to remove the mark, and the bug's line under "Known issues" in the README.
+// So whoever fixes the bug has to remove the mark, and the bug's entry in docs/known-issues.md.
 // With KNOWN_BUGS=show in the environment, marked tests run and fail like any other.
 package knownbug
 
@@ -42,7 +42,7 @@ func StillFails(t *testing.T, symptom string) bool {
 	case strings.Contains(string(output), "--- SKIP: "+t.Name()+" ("):
 		t.Skipf("this machine cannot run it:\n%s", output)
 	case err == nil:
-		t.Errorf("it passes. If its bug is fixed, remove the mark, and the bug from the README's known issues:\n%s", output)
+		t.Errorf("it passes. If its bug is fixed, remove the mark, and the bug from docs/known-issues.md:\n%s", output)
 	case !strings.Contains(string(output), "--- FAIL: "+t.Name()+" (") || !regexp.MustCompile(symptom).Match(output):
 		t.Errorf("it should fail with %q, but it ended otherwise (%v):\n%s", symptom, err, output)
 	default:
