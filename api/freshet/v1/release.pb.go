@@ -448,7 +448,11 @@ type LoadedTable struct {
 	// For an import that has finished.
 	Outcome LoadedTable_Outcome `protobuf:"varint,4,opt,name=outcome,proto3,enum=freshet.v1.LoadedTable_Outcome" json:"outcome,omitempty"`
 	// For a trainer: a hash of the size and the weights that this part had before any training. Zero leaves the recorded one as it is.
-	FirstWeights  uint64 `protobuf:"fixed64,5,opt,name=first_weights,json=firstWeights,proto3" json:"first_weights,omitempty"`
+	FirstWeights uint64 `protobuf:"fixed64,5,opt,name=first_weights,json=firstWeights,proto3" json:"first_weights,omitempty"`
+	// For a trainer: the training run of its weights, to be added to Receipt.runs. Zero adds none.
+	Run uint64 `protobuf:"fixed64,6,opt,name=run,proto3" json:"run,omitempty"`
+	// For a trainer: its weights replace another run's, so the recorded runs are forgotten first.
+	ReplacesRuns  bool `protobuf:"varint,7,opt,name=replaces_runs,json=replacesRuns,proto3" json:"replaces_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +520,20 @@ func (x *LoadedTable) GetFirstWeights() uint64 {
 		return x.FirstWeights
 	}
 	return 0
+}
+
+func (x *LoadedTable) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *LoadedTable) GetReplacesRuns() bool {
+	if x != nil {
+		return x.ReplacesRuns
+	}
+	return false
 }
 
 type RecordLoadResponse struct {
@@ -688,7 +706,9 @@ type Receipt struct {
 	// Unless the table is whole or has no record: why it is open now, in words.
 	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The last LoadedTable.first_weights of each part that has given any. Only group 0 has them.
-	FirstWeights  []uint64 `protobuf:"fixed64,7,rep,packed,name=first_weights,json=firstWeights,proto3" json:"first_weights,omitempty"`
+	FirstWeights []uint64 `protobuf:"fixed64,7,rep,packed,name=first_weights,json=firstWeights,proto3" json:"first_weights,omitempty"`
+	// The last 64 different values of LoadedTable.run, oldest first. Only group 0 has them.
+	Runs          []uint64 `protobuf:"fixed64,8,rep,packed,name=runs,proto3" json:"runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,6 +788,13 @@ func (x *Receipt) GetReason() string {
 func (x *Receipt) GetFirstWeights() []uint64 {
 	if x != nil {
 		return x.FirstWeights
+	}
+	return nil
+}
+
+func (x *Receipt) GetRuns() []uint64 {
+	if x != nil {
+		return x.Runs
 	}
 	return nil
 }
@@ -1583,13 +1610,15 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\breplaces\x18\v \x01(\bR\breplaces\x1aS\n" +
 	"\fDetailsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.freshet.v1.LoadedTableR\x05value:\x028\x01\"\xab\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.freshet.v1.LoadedTableR\x05value:\x028\x01\"\xe2\x02\n" +
 	"\vLoadedTable\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x02 \x01(\rR\x05parts\x12\x18\n" +
 	"\aoptions\x18\x03 \x01(\fR\aoptions\x129\n" +
 	"\aoutcome\x18\x04 \x01(\x0e2\x1f.freshet.v1.LoadedTable.OutcomeR\aoutcome\x12#\n" +
-	"\rfirst_weights\x18\x05 \x01(\x06R\ffirstWeights\"x\n" +
+	"\rfirst_weights\x18\x05 \x01(\x06R\ffirstWeights\x12\x10\n" +
+	"\x03run\x18\x06 \x01(\x06R\x03run\x12#\n" +
+	"\rreplaces_runs\x18\a \x01(\bR\freplacesRuns\"x\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OUTCOME_ONLY_THESE\x10\x01\x12\x14\n" +
@@ -1606,7 +1635,7 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\breceipts\x18\x01 \x03(\v2..freshet.v1.ListReceiptsResponse.ReceiptsEntryR\breceipts\x1aP\n" +
 	"\rReceiptsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.freshet.v1.ReceiptR\x05value:\x028\x01\"\xc1\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.freshet.v1.ReceiptR\x05value:\x028\x01\"\xd5\x02\n" +
 	"\aReceipt\x12/\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x19.freshet.v1.Receipt.StateR\x05state\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1a\n" +
@@ -1615,7 +1644,8 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\vwhole_since\x18\x05 \x03(\x06R\n" +
 	"wholeSince\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12#\n" +
-	"\rfirst_weights\x18\a \x03(\x06R\ffirstWeights\"U\n" +
+	"\rfirst_weights\x18\a \x03(\x06R\ffirstWeights\x12\x12\n" +
+	"\x04runs\x18\b \x03(\x06R\x04runs\"U\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STATE_FIRST_LOAD\x10\x01\x12\x0e\n" +

@@ -239,7 +239,10 @@ func trainerSteps(known *catalog.Catalog, steps []*loadStep, now row.Version) (a
 			}
 			given := step.details[name]
 			next := ledger.TrainerStep{Table: table, Part: int(given.GetPart()), Parts: int(given.GetParts()), Finished: step.finished, FirstWeights: given.GetFirstWeights()}
-			if next.FirstWeights != 0 {
+			if !step.finished {
+				next.Run, next.ReplacesRuns = given.GetRun(), given.GetReplacesRuns()
+			}
+			if next.FirstWeights != 0 || next.Run != 0 {
 				next.At = now
 			}
 			if next.Parts == 0 {

@@ -163,7 +163,7 @@ func (s *releaseService) ListReceipts(ctx context.Context, request *freshetv1.Li
 		}
 		described := &freshetv1.Receipt{
 			State: freshetv1.Receipt_State(state), Revision: receipt.Revision, Imported: receipt.Imported, Options: receipt.DecodedOptions(),
-			WholeSince: describeVersions(known.Point(receipt.Since).Versions), FirstWeights: l.FirstWeights(table),
+			WholeSince: describeVersions(known.Point(receipt.Since).Versions), FirstWeights: l.FirstWeights(table), Runs: l.Runs(table),
 		}
 		if loads := known.LoadsOf(table); len(loads) > 0 {
 			described.Reason = loads[0].Reason(catalog.ReleaseOf(name))

@@ -129,12 +129,12 @@ func (s *rollbackService) openForRestoring(ctx context.Context, r ledger.Rollbac
 	return err
 }
 
-// forgetUndoneRuns discards the first weights of the runs that began after a restore point.
+// forgetUndoneRuns discards the first weights and the ids of the runs that began after a restore point.
 // A mirror would take any other weights for trained ones, also those with which the restored run began.
 func (s *rollbackService) forgetUndoneRuns(ctx context.Context, known *catalog.Catalog, tables []string, to int64) error {
 	var steps []ledger.TrainerStep
 	for _, name := range tables {
-		if table := known.Tables[name]; len(s.origin.ledgers[0].FirstWeights(table)) > 0 {
+		if table := known.Tables[name]; len(s.origin.ledgers[0].FirstWeights(table))+len(s.origin.ledgers[0].Runs(table)) > 0 {
 			steps = append(steps, ledger.TrainerStep{Table: table, BackTo: to})
 		}
 	}

@@ -167,6 +167,28 @@ func TestTrainersHaveFinishedOnlyOnceEveryPartHas(t *testing.T) {
 	}
 }
 
+func TestATableKeepsItsRunsUntilTheyAreReplacedOrRolledBack(t *testing.T) {
+	f := newFixture(t)
+	at := func(seconds int64) row.Version { return row.Version(0).Next(time.Unix(1_800_000_000+seconds, 0)) }
+	for i, c := range []struct {
+		step TrainerStep
+		want []uint64
+	}{
+		{TrainerStep{Run: 7, At: at(10)}, []uint64{7}},
+		{TrainerStep{Run: 8, At: at(20), Parts: 2}, []uint64{7, 8}},
+		{TrainerStep{Run: 7, At: at(40)}, []uint64{7, 8}},
+		{TrainerStep{BackTo: at(30).Time().Unix()}, []uint64{7, 8}},
+		{TrainerStep{Run: 9, ReplacesRuns: true, At: at(50)}, []uint64{9}},
+		{TrainerStep{BackTo: at(45).Time().Unix()}, nil},
+	} {
+		c.step.Table = table
+		f.mustApply(TrainersEntry([]TrainerStep{c.step}), nil)
+		if got := f.Runs(table); !slices.Equal(got, c.want) {
+			t.Errorf("after step %d: got %v, want %v", i, got, c.want)
+		}
+	}
+}
+
 func TestAnOlderLogSaysWhichImportsAreUnfinished(t *testing.T) {
 	f := newFixture(t)
 	for _, step := range []string{`{"Tables":[1,2],"Unserved":[1,2],"Versions":[5]}`, `{"Tables":[1],"Finished":true,"Versions":[6]}`} {

@@ -14,6 +14,9 @@ import (
 // MaxParts is how many trainers may share a table.
 const MaxParts = 1 << 16
 
+// maxRuns is how many ids of runs a table keeps. It has several if trainers that began together have each drawn one.
+const maxRuns = 64
+
 // TrainerStep is the beginning or the end of one trainer's first publish into one table.
 type TrainerStep struct {
 	Table row.Table
@@ -25,7 +28,10 @@ type TrainerStep struct {
 	Forget Forget `json:",omitzero"`
 	// FirstWeights is opaque. Zero keeps the one that the part had.
 	FirstWeights uint64 `json:",omitzero"`
-	// At is a version of group 0 from just before a step that gives FirstWeights.
+	// Run is opaque. Unless it is zero it joins the table's runs, after ReplacesRuns has emptied them.
+	Run          uint64 `json:",omitzero"`
+	ReplacesRuns bool   `json:",omitzero"`
+	// At is a version of group 0 from just before a step that gives FirstWeights or Run.
 	At row.Version `json:",omitzero"`
 	// BackTo, unless zero, makes this a rollback's step, which has only a Table besides. It is the restore point in Unix seconds.
 	BackTo int64 `json:",omitzero"`
@@ -53,6 +59,9 @@ type trainers struct {
 	FirstWeights map[int]uint64 `json:",omitempty"`
 	// RunBegan is the At of the last step that changed FirstWeights. Rows from before then may be of another run.
 	RunBegan row.Version `json:",omitzero"`
+	// Runs are the ids under which trainers save the table's weights. RunsChanged is the At of the last step that added one.
+	Runs        []uint64    `json:",omitempty"`
+	RunsChanged row.Version `json:",omitzero"`
 }
 
 // TrainersEntry returns the entry that records some steps. It belongs in group 0.
@@ -84,7 +93,17 @@ func (t trainers) after(step TrainerStep) trainers {
 		if step.BackTo <= t.RunBegan.Time().Unix() {
 			t.FirstWeights = nil
 		}
+		if step.BackTo <= t.RunsChanged.Time().Unix() {
+			t.Runs = nil
+		}
 		return t
+	}
+	if step.ReplacesRuns {
+		t.Runs = nil
+	}
+	if step.Run != 0 && !slices.Contains(t.Runs, step.Run) {
+		kept := t.Runs[max(len(t.Runs)+1-maxRuns, 0):]
+		t.Runs, t.RunsChanged = append(slices.Clone(kept), step.Run), step.At
 	}
 	switch step.Forget {
 	case ForgetAll:
@@ -128,6 +147,11 @@ func (l *Ledger) TrainersHaveFinished(table row.Table, parts int) bool {
 	t := l.currentChanges().Trainers[table]
 	noPartIsLeft := !slices.ContainsFunc(t.Unfinished, func(bits byte) bool { return bits != 0 })
 	return noPartIsLeft && (parts > 0 || len(t.Writers) == 0)
+}
+
+// Runs returns the ids of the runs whose weights a table has. It may be called at any time.
+func (l *Ledger) Runs(table row.Table) []uint64 {
+	return l.currentChanges().Trainers[table].Runs
 }
 
 // FirstWeights returns what each of a table's parts has last given. It may be called at any time.

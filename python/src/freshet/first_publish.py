@@ -8,6 +8,7 @@ from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from freshet.origin import OriginReader
+from freshet.succession import Lineage, draw_run, recorded_run, runs_in
 from freshet.table import Table
 from freshet.v1.release_pb2 import LoadedTable, Receipt, RecordLoadRequest
 
@@ -21,12 +22,14 @@ class Share(NamedTuple):
     options: Callable[[Mapping[str, bytes]], dict[str, bytes]]
     #: Given the same at attach, raises ValueError if the model is unlike them.
     check_options: Callable[[OriginReader, Mapping[str, bytes]], None]
+    #: By name, for the tables whose checkpoints can name a run.
+    lineages: Mapping[str, Lineage]
     rank: int = 0
     ranks: int = 1
 
 
 class FirstPublish:
-    """Only the mirror's thread may call it: first `look`, then `begin`, and `finish` after any round from then on."""
+    """Only the mirror's thread may call it: first `look`, `join_run` and `begin`, then `finish` after any round."""
 
     def __init__(self, origin: OriginReader, writer: str, share: Share) -> None:
         self._origin = origin
@@ -38,6 +41,7 @@ class FirstPublish:
         self._without_rows: list[str] = []  # the tables that hosts need not wait for
         self._began = 0  # the revision as of attach
         self._options: dict[str, bytes] = {}  # by table, as this mirror has recorded them
+        self._runs: dict[str, LoadedTable] = {}  # by table, what its beginning says of its run
 
     @property
     def is_open(self) -> bool:
@@ -50,6 +54,22 @@ class FirstPublish:
     def found(self, table: str) -> Receipt:
         """Its receipt as it was before attach."""
         return self._found[table]
+
+    def runs(self, table: str) -> tuple[list[int], list[int]]:
+        """Those that the table's checkpoint has named, and those that the origin had before attach."""
+        lineage, receipt = self._share.lineages.get(table), self._found[table]
+        return lineage.runs(from_checkpoints=True) if lineage else [], runs_in(receipt.runs, receipt.imported)
+
+    def join_run(self, *, replaces: bool) -> None:
+        """Gives each table's modules one run: their own, or else the origin's, or else a new one."""
+        new = draw_run()
+        for table in self._tables:
+            self._runs[table] = LoadedTable(replaces_runs=replaces)
+            if lineage := self._share.lineages.get(table):
+                own, theirs = lineage.runs(from_checkpoints=False), [] if replaces else self.runs(table)[1]
+                run = next(iter([each for each in own if each in theirs] or own or theirs), new)
+                lineage.join(run)
+                self._runs[table].run = recorded_run(run, self._found[table].imported)
 
     def begin(self, first_weights: Mapping[str, int], *, with_rows: bool) -> None:
         """first_weights has hashes for some of the tables whose training begins now.
@@ -89,6 +109,8 @@ class FirstPublish:
             table: LoadedTable(part=share.rank, parts=share.ranks, first_weights=first_weights.get(table, 0))
             for table in tables
         }
+        for table in tables:
+            details[table].MergeFrom(self._runs.pop(table, LoadedTable()))
         request = RecordLoadRequest(
             name=self._writer,
             writer=self._writer,

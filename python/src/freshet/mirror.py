@@ -180,6 +180,7 @@ class Mirror:
         self._tables = {table.name: table for table in share.tables}  # Any rank may mark any of them.
         self._sender = Sender(publisher, list(self._embeddings.values()), list(self._towers.values()), share, options)
         self._hooks = contextlib.ExitStack()
+        self._lineages = list(share.lineages.values())
         self._swept = dict.fromkeys(embeddings, time.monotonic())  # up to when each has had its share of the sweep
         self._backlog_due = -math.inf
         self._safe_at = time.monotonic()  # the last safe moment
@@ -358,6 +359,8 @@ class Mirror:
         sender = self._sender
         try:
             self._install_hooks()
+            for lineage in self._lineages:
+                self._hooks.enter_context(lineage.mirrored())
             sender.note_change()
             self._assemble()
             sender.start(self._take_excerpts(), was_stepped=was_stepped)

@@ -34,7 +34,7 @@ from freshet.load import Load
 from freshet.publisher import Publisher
 from freshet.receipt import Receipt
 from freshet.slots import Reassignment, are_shared
-from freshet.succession import UNKNOWN_FIRST_WEIGHTS, Comparison, age_of, check_same_run, hash_of
+from freshet.succession import UNKNOWN_FIRST_WEIGHTS, Comparison, age_of, check_named_run, check_same_run, hash_of
 from freshet.table import Table
 from freshet.waiting_rows import WaitingRows
 
@@ -370,6 +370,7 @@ class Sender:
             self._first_publish.look()
             first_weights = self._check_same_run()
             deletes = [batch for queue in self._embeddings for batch in self._survey(queue.changes)]
+            self._first_publish.join_run(replaces=self._options.other_run == "replace")
             with self._changed:
                 self.surveyed = True
                 self._changed.notify_all()
@@ -394,6 +395,7 @@ class Sender:
             if self._options.other_run == "refuse":
                 age = age_of(weights_hash, recorded)
                 found = list(excerpt.compare(self._origin, self._publisher.grid(table), age))
+                check_named_run(found, *self._first_publish.runs(table))
             if not found and not excerpt.is_loaded and not self._was_stepped and hashed < _FIRST_WEIGHTS:
                 first_weights[table], hashed = weights_hash, hashed + 1
             elif not found and recorded and weights_hash not in recorded:  # That record is of another run.

@@ -3,6 +3,7 @@
 Weights may replace others at the origin only if they are from the same run, and from after its beginning: they resemble
 the origin's more than chance allows, and differ from those with which the run began. Where the weights are too few to
 tell, or no mirror saw the run begin, a call of load_state_dict is taken for the trainer's word.
+Two runs from one seed resemble each other, so a checkpoint that names its run must also name one that the origin has.
 
 The test of resemblance needs no scale, so rounding and the size of the changes do not matter. Take two rows, and ask
 of each column which row has the larger weight. Freshly drawn weights agree with any others as often as a tossed coin.
@@ -10,9 +11,11 @@ of each column which row has the larger weight. Freshly drawn weights agree with
 
 import enum
 import math
+import secrets
 from collections.abc import Sequence
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import numpy as np
 import xxhash
@@ -146,6 +149,41 @@ def _refusal(reason: str) -> ValueError:
         f"{reason}, as when a trainer restarts without its checkpoint. Load one of this run with load_state_dict "
         'before you attach, or train a new release. To replace the cluster\'s model, attach with other_run="replace"'
     )
+
+
+class Lineage(Protocol):
+    """The ids of runs under which the modules of one table are saved."""
+
+    def runs(self, *, from_checkpoints: bool) -> list[int]:
+        """Those that its modules have. With from_checkpoints, only those that a checkpoint has named."""
+
+    def join(self, run: int) -> None:
+        """Its checkpoints name that run from now on."""
+
+    def mirrored(self) -> AbstractContextManager[None]:
+        """Inside, a load does not change its run."""
+
+
+def draw_run() -> int:
+    """It comes from no generator that a trainer seeds."""
+    return secrets.randbelow(2**32 - 1) + 1
+
+
+def recorded_run(run: int, last_import: int) -> int:
+    """An import may bring another run, so the upper half of what the origin keeps stands for the table's last one."""
+    return xxhash.xxh32_intdigest(last_import.to_bytes(8)) << 32 | run
+
+
+def runs_in(recorded: Sequence[int], last_import: int) -> list[int]:
+    return [each % 2**32 for each in recorded if each == recorded_run(each % 2**32, last_import)]
+
+
+def check_named_run(comparisons: Sequence[Comparison], named: Sequence[int], recorded: Sequence[int]) -> None:
+    """Raises ValueError if one table would change, and its checkpoint names only runs that the origin has not had."""
+    if named and recorded and set(named).isdisjoint(recorded):
+        for each in comparisons:
+            if each.is_loaded and not each.changes_nothing():
+                raise _refusal(f"the checkpoint of table {each.table!r} was saved by another run than the cluster's")
 
 
 def hash_of(excerpt: Weights, size: int, last_import: int) -> int:

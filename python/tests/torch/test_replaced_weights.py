@@ -536,7 +536,6 @@ def test_a_cache_that_the_first_call_after_a_refresh_does_not_read_raises(reader
             assert torch.equal(ranker(X, True), trained(X) * trained(X))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a trace sees only tensors")
 def test_a_cache_outside_the_model_that_is_no_tensor_raises(reader, publish):
     kept = []
 
@@ -714,7 +713,6 @@ def test_a_call_may_read_a_mask_that_a_running_call_has_just_made(reader, publis
         maker.result()
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="nothing shows what an untraced call has made a tensor from")
 def test_a_mask_in_a_variable_whose_length_comes_from_the_values_of_an_input_is_served(reader, publish):
     def score(model, length):
         return in_a_dict(X[0, :length]) @ model.layer(X[0, :length])

@@ -1,6 +1,7 @@
 """A trainer that restarts without its checkpoint must not replace the live model. One that has an older one may."""
 
 import copy
+import io
 
 import numpy as np
 import pytest
@@ -293,7 +294,6 @@ def test_the_record_of_an_earlier_run_does_not_speak_for_a_fixed_seed(publisher)
     Trainer(publisher, 2).expect_refusal()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the live run could have saved the same bytes")
 def test_a_checkpoint_of_another_run_from_the_same_first_weights_is_refused(publisher):
     other = Trainer(publisher, 1)
     other.train_for(10)
@@ -304,3 +304,70 @@ def test_a_checkpoint_of_another_run_from_the_same_first_weights_is_refused(publ
     restarted.load_state_dict(copy.deepcopy(other.state_dict()))
     with pytest.raises(ValueError, match=REFUSAL):
         restarted.run()
+
+
+def through_a_file(checkpoint):
+    file = io.BytesIO()
+    torch.save({"model": checkpoint}, file)
+    return torch.load(io.BytesIO(file.getvalue()), weights_only=True)["model"]
+
+
+def restarted_from(publisher, checkpoint):
+    restarted = Trainer(publisher, 3)
+    restarted.load_state_dict(through_a_file(checkpoint))
+    return restarted
+
+
+def test_a_checkpoint_that_another_run_of_the_same_seed_saved_under_its_mirror_is_refused(publisher):
+    other = Trainer(publisher, 1).run(10, other_run="replace")
+    own = Trainer(publisher, 1).run(20, other_run="replace")
+    restarted_from(publisher, other).expect_refusal("saved by another run")
+    later = restarted_from(publisher, own).run(5)
+    restarted_from(publisher, own).run(5)
+    restarted_from(publisher, later).run(5)
+
+
+def test_a_checkpoint_that_names_no_run_joins_the_clusters(publisher):
+    own = Trainer(publisher, 1).run(20, other_run="replace")
+    later = restarted_from(publisher, dict(own)).run(5)
+    assert later._metadata == own._metadata
+
+
+def test_checkpoints_from_before_and_between_mirrors_are_of_their_run(publisher):
+    trainer = Trainer(publisher, 1)
+    trainer.train_for(10)
+    before = copy.deepcopy(trainer.state_dict())
+    restarted_from(publisher, before).run(5, other_run="replace")
+    offline = restarted_from(publisher, before)
+    offline.train_for(5)
+    restarted_from(publisher, offline.state_dict()).run()
+    restarted_from(publisher, before).run()
+
+
+def test_a_checkpoint_that_was_read_into_a_stepped_models_own_state_dict_names_no_run(publisher):
+    own = Trainer(publisher, 1).run(20, other_run="replace")
+    restarted = Trainer(publisher, 3)
+    restarted.train_for(1)
+    state = restarted.state_dict()
+    state.update(own)
+    restarted.load_state_dict(state)
+    restarted.run()
+
+
+def test_a_load_under_a_mirror_joins_its_run(publisher):
+    other = Trainer(publisher, 1).run(10, other_run="replace")
+    live = Trainer(publisher, 1)
+    with freshet.torch.attach(publisher, live.optimizer, live.modules_by_table, other_run="replace"):
+        live.load_state_dict(other)
+    live.train_for(5)
+    restarted_from(publisher, live.state_dict()).run()
+
+
+def test_a_model_whose_copy_is_mirrored_may_be_loaded_into_that_copy(publisher):
+    trained, served = Trainer(publisher, 1), Trainer(publisher, 1)
+    trained.train_for(1)
+    with freshet.torch.attach(publisher, [], served.modules_by_table, other_run="replace"):
+        trained.train_for(10)
+        served.load_unheard(trained.state_dict())
+        trained.train_for(5)
+    restarted_from(publisher, trained.state_dict()).run()

@@ -12,6 +12,7 @@ from typing import Any
 import torch
 from torch import nn
 
+from freshet.torch.runs import note_load, note_save
 from freshet.torch.writes import is_plain, writes_to
 
 #: By id, since a module may define its own equality.
@@ -51,17 +52,29 @@ def _listen() -> None:
     save, load = nn.Module._save_to_state_dict, nn.Module._load_from_state_dict
 
     @functools.wraps(save)
-    def heard_save(module: nn.Module, *args: Any, **kwargs: Any) -> None:
-        save(module, *args, **kwargs)
-        if not torch.compiler.is_dynamo_compiling() and id(module) not in _loaded:
+    def heard_save(module: nn.Module, destination: dict[str, Any], prefix: str, *args: Any, **kwargs: Any) -> None:
+        save(module, destination, prefix, *args, **kwargs)
+        if torch.compiler.is_dynamo_compiling():
+            return
+        note_save(module, destination, prefix, is_loaded=id(module) in _loaded)
+        if id(module) not in _loaded:
             for weight in _with_storage(module._parameters.values()):
                 _never_loaded.setdefault(weight.untyped_storage(), {})[int(weight.storage_offset())] = writes_to(weight)
 
     @functools.wraps(load)
-    def heard_load(module: nn.Module, state_dict: Mapping[str, Any], prefix: str, *args: Any, **kwargs: Any) -> None:
+    def heard_load(
+        module: nn.Module,
+        state_dict: Mapping[str, Any],
+        prefix: str,
+        local_metadata: Mapping[str, Any],
+        *args: Any,
+        **kwargs: Any,
+    ) -> None:
         given = _with_storage(state_dict.get(prefix + name) for name, _ in module._parameters.items())
         is_no_checkpoint = any(map(_was_never_loaded, given))
-        load(module, state_dict, prefix, *args, **kwargs)
+        load(module, state_dict, prefix, local_metadata, *args, **kwargs)
+        if any(prefix + name in state_dict for name, _ in module._parameters.items()):
+            note_load(module, local_metadata or {})
         if is_no_checkpoint:
             _loaded.pop(id(module), None)
         elif all(_fits(state_dict.get(prefix + name), weight) for name, weight in module._parameters.items()):

@@ -27,6 +27,7 @@ from torch import nn
 
 from freshet.torch.tracing import addresses
 
+_CODE = (type, types.ModuleType, types.FunctionType, types.BuiltinFunctionType, types.FrameType)
 _HOLDERS = (dict, list, tuple, set, frozenset, types.MappingProxyType, types.MethodType, types.CellType)
 #: Their objects hold only what the user has put in them, as a deque, a cached function or a threading.local does.
 _HOLDER_MODULES = {"_thread", "collections", "functools", "weakref"}
@@ -37,13 +38,30 @@ _LIBRARIES = sys.stdlib_module_names | {"fbgemm_gpu", "freshet", "numpy", "torch
 _COMPUTED_NAMES = {"globals", "eval", "exec", "__import__", "import_module", "__globals__", "_getframe"}
 
 
-def within_reach(roots: Iterable[object]) -> list[Any] | None:
-    """All that the objects or their code can reach. It returns None if the code could reach more."""
+def within_reach(roots: Iterable[object], without: Iterable[object] = ()) -> list[Any]:
+    """All that the objects or their code can reach by name, other than through the objects in without."""
+    return list(_reachable(list(roots), {id(each): each for each in without}, _referents_in_libraries_too))
+
+
+def could_reach_more(objects: Iterable[object]) -> bool:
+    """Whether any function among them may compute the name of a variable."""
+    return any(type(each) is types.FunctionType and _computes_names(each) for each in objects)
+
+
+def data_of(owners: Iterable[object]) -> Iterator[object]:
+    """What objects hold as data, nearest first. It follows no class, function or global variable."""
     seen: dict[int, object] = {}
-    for value in _reachable(list(roots), seen, _referents_in_libraries_too):
-        if type(value) is types.FunctionType and _computes_names(value):
-            return None
-    return list(seen.values())
+    level = list(owners)
+    while level:
+        new = {id(each): each for each in level if id(each) not in seen and _is_data(type(each))}
+        seen |= new
+        yield from new.values()
+        level = gc.get_referents(*new.values())
+
+
+def _is_data(kind: type) -> bool:
+    """A reader leads to much of the process, and holds nothing of a model's."""
+    return not issubclass(kind, _CODE) and not str(kind.__module__).startswith("freshet.")
 
 
 def _referents_in_libraries_too(value: object) -> Iterable[object]:

@@ -14,12 +14,33 @@ from torch.optim.optimizer import register_optimizer_step_post_hook
 #: All by id, since tensors compare their values.
 _stepped: "weakref.WeakValueDictionary[int, object]" = weakref.WeakValueDictionary()
 _mirrored: "weakref.WeakValueDictionary[int, object]" = weakref.WeakValueDictionary()
-_heard: "weakref.WeakValueDictionary[int, Optimizer]" = weakref.WeakValueDictionary()
+#: Those that had a step while any mirror was open. It may have followed a copy or a moving average of them.
+_stepped_beside_a_mirror: "weakref.WeakValueDictionary[int, object]" = weakref.WeakValueDictionary()
+#: By id, and by whether a mirror was open.
+_heard: "weakref.WeakValueDictionary[tuple[int, bool], Optimizer]" = weakref.WeakValueDictionary()
+_open_mirrors: list[None] = []
 
 
 def note_stepped(weights: Iterable[object]) -> None:
     """Each is a tensor, or a kernel that steps its own weights."""
-    _stepped.update({id(weight): weight for weight in weights})
+    by_id = {id(weight): weight for weight in weights}
+    _stepped.update(by_id)
+    if _open_mirrors:
+        _stepped_beside_a_mirror.update(by_id)
+
+
+def was_stepped_apart(weights: Iterable[object]) -> bool:
+    """Whether any of them has had steps, all while this process had no mirror."""
+    return any(key in _stepped and key not in _stepped_beside_a_mirror for key in map(id, weights))
+
+
+@contextlib.contextmanager
+def under_a_mirror() -> Iterator[None]:
+    _open_mirrors.append(None)
+    try:
+        yield
+    finally:
+        _open_mirrors.pop()
 
 
 @contextlib.contextmanager
@@ -32,8 +53,8 @@ def attaching(weights: Iterable[object]) -> Iterator[bool]:
 
 def _after_step(optimizer: Optimizer, *_: object) -> None:
     """Only an optimizer's first step costs anything, and a compiled one keeps its graph whole."""
-    if not torch.compiler.is_compiling() and id(optimizer) not in _heard:
-        _heard[id(optimizer)] = optimizer
+    if not torch.compiler.is_compiling() and (key := (id(optimizer), bool(_open_mirrors))) not in _heard:
+        _heard[key] = optimizer
         note_stepped(weight for group in optimizer.param_groups for weight in group["params"])
 
 

@@ -9,6 +9,7 @@ import contextlib
 import functools
 import gc
 import itertools
+import logging
 import types
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from typing import Any
@@ -22,6 +23,8 @@ _CACHED_FUNCTION = type(functools.cache(len))
 _PLAIN = {int, float, bool, str, type(None), torch.dtype, torch.device, torch.Size}
 #: A model that has met so many shapes gets no more traced calls for new ones.
 _MOST_SHAPES = 4096
+
+_log = logging.getLogger("freshet")
 
 
 def cached_entries(objects: Iterable[object]) -> Iterator[tuple[list[torch.Tensor], Callable[[], object]]]:
@@ -62,13 +65,22 @@ class Shapes:
 
     def __init__(self) -> None:
         self.are_watched = False
+        #: Whether a call has kept a mask after it took a number from an input. Equal shapes then say nothing.
+        self.depend_on_values = False
         self._seen: set[Hashable] = set()
+
+    def note_dependence_on_values(self) -> None:
+        self.are_watched = self.depend_on_values = True
+        _log.warning(
+            "the ranker's calls are traced, and not compiled, because the model keeps a mask outside itself whose size "
+            "may come from the values of an input: keep it in self, or under functools.lru_cache"
+        )
 
     def note_code(self, objects: Iterable[object]) -> None:
         self.are_watched = self.are_watched or any(map(_has_a_variable_to_fill, objects))
 
     def are_new(self, args: object, kwargs: object) -> bool:
-        return len(self._seen) < _MOST_SHAPES and self.of(args, kwargs) not in self._seen
+        return self.depend_on_values or (len(self._seen) < _MOST_SHAPES and self.of(args, kwargs) not in self._seen)
 
     def of(self, args: object, kwargs: object) -> Hashable:
         return _shapes_of((args, kwargs)) if self.are_watched else None

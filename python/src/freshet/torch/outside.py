@@ -8,6 +8,7 @@ A traced call that reads any other raises. After a refresh, all calls are traced
 shown that the model's code can reach no such tensor.
 """
 
+import contextlib
 import gc
 import hashlib
 import logging
@@ -18,13 +19,18 @@ from collections.abc import Callable, Iterable, Iterator
 
 import torch
 
-from freshet.torch.closures import values_of, within_reach
+from freshet.torch.closures import could_reach_more, data_of, values_of, within_reach
+from freshet.torch.kept_numbers import KeptNumbers, Numbers, numbers_in
 from freshet.torch.masks import Shapes, cached_entries, tensors_in_result
 from freshet.torch.old_weights import OldWeights
+from freshet.torch.read_back import names_in, read_back
+from freshet.torch.takings import Takings
 from freshet.torch.tracing import Memory, Storage, Trace, has_memory, uncompiled, writes_to
 
-_CODE = (type, types.ModuleType, types.FunctionType, types.BuiltinFunctionType, types.FrameType)
 _SCALARS = {int, float, bool, str, bytes, type(None)}
+
+#: Code that has none of these names takes numbers out of tensors only by ways that reach an operator.
+_NAMES_OF_TAKINGS = {"tolist", "numpy", "array", "asarray"}
 
 _log = logging.getLogger("freshet")
 
@@ -53,6 +59,8 @@ class Outside:
         self._old_weights = old_weights
         self.fixed: set[Storage] = set()
         self.shapes = Shapes()
+        self.numbers = KeptNumbers()
+        self._names_a_taking = False
         #: The traces of calls that are running. One may read a mask that another has only just made.
         self.running: weakref.WeakSet[Trace] = weakref.WeakSet()
         #: For each storage that was made without weights, the digest that it had then.
@@ -74,10 +82,41 @@ class Outside:
                 if id(code) not in self._code_given:
                     self._code_given[id(code)] = code
 
+    def _roots(self, model: object) -> list[object]:
+        return [model, *(each() for each in self._code_given.valuerefs())]
+
+    @contextlib.contextmanager
+    def hearing_takings(self, trace: Trace, check: Check, model: object, inputs: list[torch.Tensor]) -> Iterator[None]:
+        """For a traced call. Notes what it leaves outside the model after it has taken numbers out of tensors."""
+        before: Numbers = {}
+
+        def look() -> None:
+            before.update(numbers_in(read_back(self._roots(model))))
+
+        trace.listener = takings = Takings(trace.weights, map(storage_of, inputs), look)
+        try:
+            with takings.hearing_methods() if self._names_a_taking else contextlib.nullcontext():
+                yield
+        finally:
+            trace.listener = None
+            masks = {each for each in takings.made_after_a_size if each in trace.from_nothing and each() is not None}
+            if takings.has_taken_weights or (masks and not self.shapes.depend_on_values):
+                outside = read_back(self._roots(model))
+                if takings.has_taken_weights:
+                    self.numbers.note(check, before, numbers_in(outside))
+                if not masks.isdisjoint(map(storage_of, filter(has_memory, outside))):
+                    self.shapes.note_dependence_on_values()
+
+    def check_numbers(self, check: Check, model: object) -> None:
+        """It follows the call, which may have seen for itself that its cache was old."""
+        if self.numbers.has_others(check):
+            self.numbers.check(check, numbers_in(read_back(self._roots(model))))
+
     def search(self, model: object, *, is_retry: bool = False) -> list[Storage] | None:
         """What the model's code can reach outside it that is not trusted, or None if that cannot be told."""
-        objects = within_reach([model, *(each() for each in self._code_given.valuerefs())])
-        if objects is None:
+        objects = within_reach(self._roots(model))
+        self._names_a_taking = self._names_a_taking or not _NAMES_OF_TAKINGS.isdisjoint(names_in(objects))
+        if could_reach_more(objects):
             if not self._has_warned:
                 _log.warning(
                     "the ranker's calls are traced, and not compiled, because the model's code may compute the names "
@@ -187,14 +226,7 @@ def storage_of(tensor: torch.Tensor) -> Storage:
 
 
 def tensors_of(owners: Iterable[object]) -> Iterator[torch.Tensor]:
-    """The tensors that objects hold as data, nearest first. It follows no class, function or global variable."""
-    seen: dict[int, object] = {}
-    level = list(owners)
-    while level:
-        new = {id(each): each for each in level if id(each) not in seen and _is_data(type(each))}
-        seen |= new
-        yield from (each for each in new.values() if has_memory(each))  # type: ignore[misc]
-        level = gc.get_referents(*new.values())
+    return filter(has_memory, data_of(owners))  # type: ignore[arg-type]
 
 
 def _digest(tensor: torch.Tensor) -> bytes:
@@ -207,11 +239,6 @@ def _digest_of_all(storage: Storage) -> bytes:
     if (alive := storage()) is None:
         return b""
     return _digest(torch.empty(0, dtype=torch.uint8, device=alive.device).set_(alive))
-
-
-def _is_data(kind: type) -> bool:
-    """A reader leads to much of the process, and holds nothing of a model's."""
-    return not issubclass(kind, _CODE) and not str(kind.__module__).startswith("freshet.")
 
 
 def floats_in(containers: Iterable[object], depth: int = 4) -> dict[int, torch.Tensor]:

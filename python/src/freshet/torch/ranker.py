@@ -66,6 +66,7 @@ class Ranker(ConnectedModule):
     lists the modules and tensors that have their final values already. A call that reads a replaced weight raises.
     So does one that reads a tensor outside the model which was made or written between its first call and the last
     refresh, unless that is an argument, is in fixed, or was seen being made without weights, as a mask is.
+    All calls raise while the model's code can read numbers that a call took from replaced weights and left outside.
 
     When another release becomes live, a refresh moves the towers and all stand-ins to it together, if the model fits
     it. With a reader from in_release, it stays with that release.
@@ -190,14 +191,14 @@ class Ranker(ConnectedModule):
         with refresher.old_weights.lock:
             refresher.outside.note_constants(serving.model)
             refresher.outside.running.add(trace)
-        inputs = list(tensors_of([args, kwargs])) if is_judged else []
+        inputs = list(tensors_of([args, kwargs]))
         shapes = refresher.outside.shapes.of(args, kwargs)  # The call may change its arguments.
         trace.trusts_arrays = not check.is_done()
         has_passed = False
         try:
             trace.start()
             try:
-                with uncompiled():
+                with refresher.outside.hearing_takings(trace, check, serving.model, inputs), uncompiled():
                     answer = serving.model(*args, **kwargs)
                 if isinstance(answer, torch.Tensor):
                     trace.note_read(answer)
@@ -205,6 +206,7 @@ class Ranker(ConnectedModule):
                 refresher.old_weights.end_trace(trace)
             if is_judged:
                 self._judge(trace, check, serving.model, inputs)
+            refresher.outside.check_numbers(check, serving.model)
             has_passed = True
         finally:
             with refresher.old_weights.lock:  # A call that fails may have made a mask all the same.
@@ -363,14 +365,14 @@ class Ranker(ConnectedModule):
         # A refresh tells old_weights before it serves. So whoever sees the new copy sees that weights were replaced.
         serving = refresher.serving
         assert serving
-        shapes = refresher.outside.shapes
-        is_new = shapes.are_watched and shapes.are_new(args, kwargs)
-        if serving[1].check.is_done() and not is_new and not refresher.old_weights.may_be_held():
+        shapes, numbers = refresher.outside.shapes, refresher.outside.numbers
+        is_due = (shapes.are_watched and shapes.are_new(args, kwargs)) or numbers.has_others(serving[1].check)
+        if serving[1].check.is_done() and not is_due and not refresher.old_weights.may_be_held():
             return *serving, None
         with refresher.old_weights.lock:
             serving = refresher.serving
             assert serving
-            return *serving, refresher.old_weights.trace(anyway=is_new or not serving[1].check.is_done())
+            return *serving, refresher.old_weights.trace(anyway=is_due or not serving[1].check.is_done())
 
     def _refresh_if_overdue(self) -> None:
         with self._refresher.lock:

@@ -28,6 +28,7 @@ from freshet.torch.modes import check_one_mode, is_in_eval
 from freshet.torch.record import Facts, Record, options_of
 from freshet.torch.rounding import check_exact
 from freshet.torch.row_sums import RowSums
+from freshet.torch.runs import ModuleRuns
 from freshet.torch.unsaved import UnsavedBuffers
 from freshet.torch.writes import address_of, writes_to
 
@@ -356,6 +357,10 @@ def track_layers(
     if not may_round:
         check_exact(table, layers.tensors())
     return layers
+
+
+def lineages_of(sources: Iterable[EmbeddingRows | Layers]) -> dict[str, ModuleRuns]:
+    return {source.table.name: ModuleRuns(source.module, source.tensors()) for source in sources}
 
 
 def record_of(embeddings: list[EmbeddingRows]) -> Record:

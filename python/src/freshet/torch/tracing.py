@@ -5,8 +5,8 @@ import contextlib
 import functools
 import itertools
 import weakref
-from collections.abc import Iterable, Iterator
-from typing import Any, NamedTuple, Self
+from collections.abc import Collection, Iterable, Iterator
+from typing import Any, NamedTuple, Protocol, Self
 
 import torch
 from torch import nn
@@ -21,6 +21,8 @@ _TAKE_ONLY_A_FORM = {
     getattr(torch.ops.aten, name).default
     for name in ("new_zeros", "new_ones", "new_full", "zeros_like", "ones_like", "full_like")
 }
+#: In inference mode a mode is given the second, which is otherwise made of the first.
+_GIVE_A_NUMBER = {torch.ops.aten._local_scalar_dense.default, torch.ops.aten.item.default}
 
 #: Inside it, this thread runs the functions that a model has compiled as they are written. Older PyTorch lacks it.
 uncompiled = getattr(eval_frame, "_use_eager_on_nested_compile", contextlib.nullcontext)
@@ -80,6 +82,13 @@ class _Spans:
         return before > 0 and self._furthest[before - 1] > span.start
 
 
+class Listener(Protocol):
+    def note_operator(self, operator: Any, given: Collection[Storage | None], made: Collection[Storage]) -> None: ...
+
+    def note_taking(self, tensor: object) -> None:
+        """The call is about to get a Python number from the tensor."""
+
+
 class Trace(TorchDispatchMode):
     """For one call on one thread. It also notes what the call computes from weights alone, as it would for a cache."""
 
@@ -91,7 +100,10 @@ class Trace(TorchDispatchMode):
         self._replaced = _Spans(replaced)
         #: By storage, the weights that its contents come from. It has no storage that depends on the call's input.
         self._sources: dict[object, frozenset[Memory]] = {memory.storage: frozenset() for memory in constants}
+        self.weights: set[Storage] = set()
+        self.listener: Listener | None = None
         for memory in weights:
+            self.weights.add(memory.storage)
             self._sources[memory.storage] = self._sources.get(memory.storage, frozenset()) | {memory}
         #: Each result of weights alone, with those weights.
         self._derived: dict[Memory, frozenset[Memory]] = {}
@@ -141,10 +153,14 @@ class Trace(TorchDispatchMode):
                 has_input = True
             else:
                 sources |= more
+        if self.listener and operator in _GIVE_A_NUMBER:
+            self.listener.note_taking(args[0])
         with _as_if_untraced(operator):
             result = operator(*args, **(kwargs or {}))
         is_mutable = getattr(getattr(operator, "_schema", None), "is_mutable", False)
-        self._note_result(result, given, is_mutable=is_mutable)
+        storages = self._note_result(result, given, is_mutable=is_mutable)
+        if self.listener:
+            self.listener.note_operator(operator, given, storages)
         if sources and not has_input:
             for memory in map(Memory.of, filter(has_memory, _tensors_in([result]))):
                 if memory.storage not in self._sources:
@@ -166,10 +182,14 @@ class Trace(TorchDispatchMode):
             self.forms[storage] = tensor.dtype, tensor.shape
         return storage
 
-    def _note_result(self, result: object, given: list[Storage | None], *, is_mutable: bool) -> None:
+    def _note_result(self, result: object, given: list[Storage | None], *, is_mutable: bool) -> list[Storage]:
+        """Returns the storages that the operator has made or written."""
+        storages = []
         is_from_nothing = all(storage in self.from_nothing for storage in given)
         for tensor in filter(has_memory, _tensors_in([result])):
             storage = weakref.ref(tensor.untyped_storage())
+            if is_mutable or storage not in given:
+                storages.append(storage)
             if storage not in given:
                 self.made.add(storage)
                 if is_from_nothing:
@@ -179,6 +199,7 @@ class Trace(TorchDispatchMode):
             elif is_mutable:
                 self.written.add(storage)
                 self.from_nothing.pop(storage, None)
+        return storages
 
     def _forget(self, written: object) -> None:
         """A result of weights that the call's input has been written into is one no longer."""

@@ -30,6 +30,7 @@ from freshet.torch.sources import (
     EmbeddingRows,
     Layers,
     are_the_same,
+    lineages_of,
     record_of,
     tensors_of,
     track_embedding,
@@ -131,6 +132,7 @@ class OptimizerMirror(Mirror):
             tables,
             lambda earlier: pack_all(record_of(embeddings), earlier),
             functools.partial(check_options, record_of(embeddings), tables, publisher._partitions),
+            lineages_of([*embeddings, *towers]),
         )
         super().__init__(publisher, embeddings, towers, Streams(self._tensors), watchdog, share, options)
         self._listed = optimizers

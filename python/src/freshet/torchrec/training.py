@@ -26,7 +26,7 @@ from freshet.torch.early_steps import attaching, note_stepped
 from freshet.torch.holders import Holders
 from freshet.torch.moments import untraced
 from freshet.torch.record import Facts, pack_all
-from freshet.torch.sources import Layers, tensors_of, track_layers
+from freshet.torch.sources import Layers, lineages_of, tensors_of, track_layers
 from freshet.torch.streams import Streams
 from freshet.torch.unsaved import leave_out
 from freshet.torch.watchdog import Watchdog
@@ -147,6 +147,7 @@ def _mirror_sharded(
         list(sources),
         functools.partial(pack_all, trained_with),
         functools.partial(check_options, trained_with, list(sources), publisher._partitions),
+        lineages_of(towers),  # A sharded collection's load is given no metadata.
         model._env.rank,
         model._env.world_size,
     )

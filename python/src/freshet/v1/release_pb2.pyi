@@ -70,7 +70,7 @@ class RecordLoadRequest(_message.Message):
     def __init__(self, name: _Optional[str] = ..., tables: _Optional[_Iterable[str]] = ..., finished: bool = ..., without_rows: _Optional[_Iterable[str]] = ..., trainer: bool = ..., writer: _Optional[str] = ..., ids: _Optional[int] = ..., details: _Optional[_Mapping[str, LoadedTable]] = ..., began: _Optional[int] = ..., epoch: _Optional[int] = ..., replaces: bool = ...) -> None: ...
 
 class LoadedTable(_message.Message):
-    __slots__ = ("part", "parts", "options", "outcome", "first_weights")
+    __slots__ = ("part", "parts", "options", "outcome", "first_weights", "run", "replaces_runs")
     class Outcome(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         OUTCOME_UNSPECIFIED: _ClassVar[LoadedTable.Outcome]
@@ -88,12 +88,16 @@ class LoadedTable(_message.Message):
     OPTIONS_FIELD_NUMBER: _ClassVar[int]
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
     FIRST_WEIGHTS_FIELD_NUMBER: _ClassVar[int]
+    RUN_FIELD_NUMBER: _ClassVar[int]
+    REPLACES_RUNS_FIELD_NUMBER: _ClassVar[int]
     part: int
     parts: int
     options: bytes
     outcome: LoadedTable.Outcome
     first_weights: int
-    def __init__(self, part: _Optional[int] = ..., parts: _Optional[int] = ..., options: _Optional[bytes] = ..., outcome: _Optional[_Union[LoadedTable.Outcome, str]] = ..., first_weights: _Optional[int] = ...) -> None: ...
+    run: int
+    replaces_runs: bool
+    def __init__(self, part: _Optional[int] = ..., parts: _Optional[int] = ..., options: _Optional[bytes] = ..., outcome: _Optional[_Union[LoadedTable.Outcome, str]] = ..., first_weights: _Optional[int] = ..., run: _Optional[int] = ..., replaces_runs: bool = ...) -> None: ...
 
 class RecordLoadResponse(_message.Message):
     __slots__ = ("revision",)
@@ -125,7 +129,7 @@ class ListReceiptsResponse(_message.Message):
     def __init__(self, receipts: _Optional[_Mapping[str, Receipt]] = ...) -> None: ...
 
 class Receipt(_message.Message):
-    __slots__ = ("state", "revision", "imported", "options", "whole_since", "reason", "first_weights")
+    __slots__ = ("state", "revision", "imported", "options", "whole_since", "reason", "first_weights", "runs")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         STATE_UNSPECIFIED: _ClassVar[Receipt.State]
@@ -143,6 +147,7 @@ class Receipt(_message.Message):
     WHOLE_SINCE_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
     FIRST_WEIGHTS_FIELD_NUMBER: _ClassVar[int]
+    RUNS_FIELD_NUMBER: _ClassVar[int]
     state: Receipt.State
     revision: int
     imported: int
@@ -150,7 +155,8 @@ class Receipt(_message.Message):
     whole_since: _containers.RepeatedScalarFieldContainer[int]
     reason: str
     first_weights: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, state: _Optional[_Union[Receipt.State, str]] = ..., revision: _Optional[int] = ..., imported: _Optional[int] = ..., options: _Optional[bytes] = ..., whole_since: _Optional[_Iterable[int]] = ..., reason: _Optional[str] = ..., first_weights: _Optional[_Iterable[int]] = ...) -> None: ...
+    runs: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, state: _Optional[_Union[Receipt.State, str]] = ..., revision: _Optional[int] = ..., imported: _Optional[int] = ..., options: _Optional[bytes] = ..., whole_since: _Optional[_Iterable[int]] = ..., reason: _Optional[str] = ..., first_weights: _Optional[_Iterable[int]] = ..., runs: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class FindTermRequest(_message.Message):
     __slots__ = ("group", "version", "begin_term")

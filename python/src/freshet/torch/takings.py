@@ -1,0 +1,64 @@
+"""Follows one traced call to the points at which it takes numbers out of tensors, as with item, tolist or numpy."""
+
+import contextlib
+import sys
+import weakref
+from collections.abc import Callable, Collection, Iterable, Iterator
+from typing import Any
+
+import torch
+
+from freshet.torch.tracing import Storage, has_memory
+
+#: These methods reach no operator, so only a profile function hears them.
+_UNDISPATCHED = {"tolist", "numpy"}
+
+
+class Takings:
+    """It is a tracing.Listener."""
+
+    def __init__(self, weights: Iterable[Storage], inputs: Iterable[Storage], on_weights: Callable[[], None]) -> None:
+        """on_weights is called before the call first takes numbers that come from weights, and from no input."""
+        self._from_weights = set(weights)
+        self._from_inputs = set(inputs)
+        self._on_weights = on_weights
+        self.has_taken_weights = False
+        self._has_taken_a_size = False
+        #: What the call has made after it took a whole number from an input, which may have been a length.
+        self.made_after_a_size: set[Storage] = set()
+
+    def note_operator(self, operator: Any, given: Collection[Storage | None], made: Collection[Storage]) -> None:
+        """A tensor of Python's or NumPy's data counts as an input, since a stand-in's rows come in that way."""
+        if operator is torch.ops.aten.lift_fresh.default or not self._from_inputs.isdisjoint(given):
+            self._from_inputs.update(made)
+        elif not self._from_weights.isdisjoint(given):
+            self._from_weights.update(made)
+        elif self._has_taken_a_size:
+            self.made_after_a_size.update(made)
+
+    def note_taking(self, tensor: object) -> None:
+        if not (isinstance(tensor, torch.Tensor) and has_memory(tensor)):
+            return
+        storage = weakref.ref(tensor.untyped_storage())
+        if storage in self._from_inputs:
+            self._has_taken_a_size |= not tensor.is_floating_point()
+        elif storage in self._from_weights and not self.has_taken_weights:
+            self.has_taken_weights = True
+            self._on_weights()
+
+    @contextlib.contextmanager
+    def hearing_methods(self) -> Iterator[None]:
+        """A TorchFunctionMode would hear them too, but a transformer layer computes other last bits under one."""
+
+        def profile(_: object, event: str, function: Any) -> None:
+            if event == "c_call" and function.__name__ in _UNDISPATCHED:
+                self.note_taking(function.__self__)
+
+        if sys.getprofile() is not None:  # A profiler that is written in C could not be put back.
+            yield
+            return
+        sys.setprofile(profile)
+        try:
+            yield
+        finally:
+            sys.setprofile(None)

@@ -1,0 +1,200 @@
+"""Numbers that a call takes from weights may be used, logged or kept in self, and not be cached outside the model."""
+
+import contextlib
+import copy
+import functools
+import logging
+import math
+import time
+import types
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+import freshet.torch
+from freshet.local import Cluster
+
+X, ITEMS = (torch.randn(3, 4, generator=torch.Generator().manual_seed(seed)) for seed in (0, 1))
+REFUSAL = "has left numbers outside the model"
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with Cluster([{"name": "tower", "format": "fp32", "dense": True}]) as cluster:
+        yield cluster
+
+
+class Model(nn.Linear):
+    def __init__(self):
+        super().__init__(4, 1)
+
+    def forward(self, score, x):
+        return score(self, x)
+
+
+@pytest.fixture
+def retrain(publisher, reader, eventually):
+    def retrain():
+        trained, versions = Model(), []
+        mirror = freshet.torch.attach(publisher, [], {"tower": trained}, on_published=lambda _, v: versions.extend(v))
+        mirror.close()
+        eventually(lambda: freshet.torch.load_dense(reader, "tower", copy.deepcopy(trained)) == versions[-1])
+        return trained
+
+    return retrain
+
+
+@pytest.fixture
+def ranker(reader, retrain):
+    retrain()
+    model = Model().eval()
+    return freshet.torch.Ranker(reader, model, {"tower": model}, every=3600)
+
+
+def plain(model, x):
+    return nn.functional.linear(x, model.weight, model.bias)
+
+
+#: What is kept, and how it scores.
+CACHES = {
+    "list": (lambda model: model.weight.tolist(), lambda kept, x: x @ torch.tensor(kept).T),
+    "array": (lambda model: model.weight.detach().numpy().copy(), lambda kept, x: x.numpy() @ kept.T),
+    "asarray": (lambda model: np.asarray(model.weight.detach()) * 2, lambda kept, x: x.numpy() @ kept.T),
+    "function of an item": (lambda model: math.exp(model.bias.item()), lambda kept, x: x * kept),
+    "float": (lambda model: float(model.bias.detach()), lambda kept, x: x if kept > 0 else -x),
+    "items": (lambda model: np.tanh(plain(model, ITEMS).detach().numpy()), lambda kept, x: x.numpy() * kept),
+}
+
+
+@pytest.mark.parametrize("mode", [contextlib.nullcontext, torch.inference_mode])
+@pytest.mark.parametrize("cache", CACHES)
+def test_a_cache_of_numbers_raises_until_it_is_emptied(ranker, retrain, cache, mode):
+    (keep, use), kept = CACHES[cache], types.SimpleNamespace(value=None)
+
+    def score(model, x):
+        if kept.value is None:
+            kept.value = keep(model)
+        return use(kept.value, x)
+
+    with mode():
+        for _ in range(2):
+            ranker(score, X)
+    trained = retrain()
+    ranker.refresh()
+    for _ in range(3):
+        with mode(), pytest.raises(ValueError, match=REFUSAL):
+            ranker(score, X)
+    kept.value = None
+    with mode():
+        assert np.array_equal(ranker(score, X), use(keep(trained), X))
+
+
+def test_an_array_that_a_call_has_filled_in_place_raises(ranker, retrain):
+    kept = np.zeros((1, 4), np.float32)
+
+    def score(model, x):
+        if not kept.any():
+            kept[:] = model.weight.detach().numpy()
+        return x.numpy() @ kept.T
+
+    ranker(score, X)
+    retrain()
+    ranker.refresh()
+    with pytest.raises(ValueError, match=REFUSAL):
+        ranker(score, X)
+
+
+NORMS, STATS, SETTINGS, WINDOW, LAST = [], {}, {"scale": 1.5}, [], types.SimpleNamespace()
+
+
+class Histogram:
+    def __init__(self):
+        self.values = []
+
+    def observe(self, value):
+        self.values = [*self.values, value]
+
+
+HISTOGRAM = Histogram()
+
+
+class Counted:
+    LATENCIES = []  # noqa: RUF012
+
+
+def logs_its_weights(model, x):
+    began = time.monotonic()
+    NORMS.append(model.weight.tolist())
+    STATS[len(x), began] = model.weight.norm().item()
+    LAST.bias = model.bias.item()
+    HISTOGRAM.observe(model.bias.item())
+    logging.getLogger("model").warning("the bias is %s", model.bias.item())
+    Counted.LATENCIES.append(time.monotonic() - began)
+    return plain(model, x) * SETTINGS["scale"]
+
+
+def watches_its_scores(model, x):
+    scores = plain(model, x)
+    WINDOW.append(scores.mean().item())
+    assert len(WINDOW) < 100
+    return scores
+
+
+def caches_in_itself(model, x):
+    if not hasattr(model, "kept"):
+        model.kept = model.weight.tolist()
+    return x @ torch.tensor(model.kept).T
+
+
+@functools.cache
+def bias_of(model):
+    return model.bias.item()
+
+
+def caches_by_model(model, x):
+    return x * bias_of(model)
+
+
+@pytest.mark.parametrize("score", [logs_its_weights, watches_its_scores, caches_in_itself, caches_by_model])
+def test_logs_settings_and_caches_that_end_with_their_weights_are_served(ranker, retrain, score):
+    ranker(score, X)
+    for scale in 2.7, 3.1:
+        trained, SETTINGS["scale"] = retrain(), scale
+        ranker.refresh()
+        for _ in range(2):
+            assert torch.equal(ranker(score, X), trained(score, X))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a window of scores is kept in the same way")
+def test_a_cache_of_numbers_that_come_from_an_input_too_raises(ranker, retrain):
+    kept = {}
+
+    def score(model, x):
+        if id(x) not in kept:
+            kept[id(x)] = plain(model, x).tolist()
+        return kept[id(x)]
+
+    ranker(score, X)
+    retrain()
+    ranker.refresh()
+    with pytest.raises(ValueError, match=REFUSAL):
+        ranker(score, X)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a setting changes in the same way")
+def test_a_cache_of_numbers_that_an_untraced_call_has_filled_raises(ranker, retrain):
+    kept = []
+
+    def score(model, x):
+        if x.sum() == 0 and not kept:
+            kept.append(model.bias.item())
+        return x + sum(kept)
+
+    for x in X, X * 0:
+        ranker(score, x)
+    retrain()
+    ranker.refresh()
+    with pytest.raises(ValueError, match=REFUSAL):
+        ranker(score, X)
