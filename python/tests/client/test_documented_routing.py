@@ -12,7 +12,7 @@ from freshet.v1.directory_pb2 import FORMAT_FP16
 from freshet.v1.lookup_pb2 import LookupRequest
 
 PAGE = (Path(__file__).parents[3] / "docs" / "api.md").read_text()
-FORMULA = re.findall(r"^    (\w+) += (.+)$", PAGE.split("## Finding a row's host")[1].split("\n## ")[0], re.MULTILINE)
+FORMULA = re.findall(r"^    (\w+) += (.+)$", PAGE.split("## Finding a row's host")[1].split("\n#")[0], re.MULTILINE)
 PARTITIONS, SHARDS = 24, 2
 
 
