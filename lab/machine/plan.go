@@ -49,6 +49,10 @@ func (o Overrides) LoadScenario(name string) (*scenario.Scenario, error) {
 	if o.Precision != nil {
 		s.Precision = *o.Precision
 	}
+	if s.History == nil {
+		// Freshet's own default is in real time, and would fill the disks in a run at a high speed.
+		s.History = &scenario.Span{Length: scenario.History}
+	}
 	return s, nil
 }
 

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"encoding/gob"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -27,7 +28,8 @@ const tick = 100 * time.Microsecond
 // measured is not among it, so that one can be reviewed in part.
 func Describe(s scenario.Setting) string {
 	s.WarmUp, s.Measure = scenario.Span{}, scenario.Span{}
-	return fmt.Sprintf("%d bytes %+v", s.Size, s)
+	text, _ := json.Marshal(s) // every field of a setting has a form in JSON
+	return string(text)
 }
 
 type header struct {

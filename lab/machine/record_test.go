@@ -48,7 +48,7 @@ func FuzzReadLife(f *testing.F) {
 }
 
 func TestTheScenariosAreValid(t *testing.T) {
-	for _, name := range []string{"twenty-gigabytes", "three-million", "ten-million", "twenty-three-million"} {
+	for _, name := range []string{"twenty-gigabytes", "three-million", "three-million-cut", "ten-million", "twenty-three-million"} {
 		s, err := scenario.Load(name + ".yaml")
 		if err == nil {
 			_, err = s.Timeline()
@@ -56,5 +56,26 @@ func TestTheScenariosAreValid(t *testing.T) {
 		if err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestEveryMachineScalesTheHistoryAndDescribesTheRunAlike(t *testing.T) {
+	load := func() scenario.Setting {
+		s, err := Overrides{}.LoadScenario("three-million.yaml")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return s.Setting
+	}
+	one, other := load(), load()
+	if one.History == nil || one.History.Model(one) != scenario.History {
+		t.Errorf("the history is %v, want %v of model time", one.History, scenario.History)
+	}
+	if Describe(one) != Describe(other) {
+		t.Errorf("one run has two descriptions:\n%s\n%s", Describe(one), Describe(other))
+	}
+	other.Size++
+	if Describe(one) == Describe(other) {
+		t.Error("two runs have one description")
 	}
 }

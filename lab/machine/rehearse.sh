@@ -1,9 +1,9 @@
 #!/bin/bash
-# Plays a small copy of three-million.yaml on one Linux machine, with a network namespace in place of each machine.
+# Plays a small copy of three-million.yaml, or of three-million-cut.yaml, on one Linux machine, with a network namespace in place of each machine.
 # It tries the steps of docs/separate-machines.md before any machine is rented, and misses the scenario's rate by design.
-# It takes three minutes and four cores. Run it as root, with freshet, freshet-lab and ip on the PATH.
+# It takes three minutes and four cores. Run it as root, with freshet, freshet-lab, ip and nft on the PATH.
 #
-#   rehearse.sh EMPTY-FOLDER
+#   rehearse.sh EMPTY-FOLDER [cut]
 set -eu
 if (($$ != 1)); then
 	# All that it starts and creates then ends with it.
@@ -12,9 +12,11 @@ fi
 here=$(dirname "$(realpath "$0")")
 mkdir -p "$1" && cd "$1"
 scenario=$PWD/small.yaml
-sed -e 's/^size:.*/size: 32MB/; s/^origins:.*/origins: 4/; s/: 96$/: 8/; s/^shards:.*/shards: 1\nregions: 2/' \
-	-e 's/^warm_up:.*/warm_up: 10s real/; s/^measure:.*/measure: 60s real/; s/at: 60s/at: 30s/; s/100000/10000/' \
-	"$here/three-million.yaml" >"$scenario"
+cut=${2:+-cut}
+sed -E -e 's/^size:.*/size: 32MB/; s/^origins:.*/origins: 4/; s/^(groups|partitions):.*/\1: 8/; s/^shards:.*/shards: 1\nregions: 2/' \
+	-e 's/^wide_shard:.*/wide_shard: 2/; s/oceania/asia/g; s/100000/10000/; s/^bound:.*/bound: 20s real/; s/^warm_up:.*/warm_up: 10s real/' \
+	-e 's/^measure: 150s/measure: 60s/; s/^measure: 300s/measure: 110s/; s/at: 60s/at: 30s/; s/for: 120s/for: 40s/' \
+	"$here/three-million$cut.yaml" >"$scenario"
 freshet-lab certs "$scenario" --freshet "$(command -v freshet)" --certs certs
 mapfile -t names < <(freshet-lab nodes "$scenario" | cut -d ' ' -f 1)
 names+=(trainers)
@@ -48,8 +50,17 @@ until (($(grep -ls 'INFO loaded' trainers/records/*.log | wc -l) == TRAINERS)); 
 done
 start=$((EPOCHSECONDS + 15))
 date -Iseconds -d "@$start" >start
-at 40 && kill -KILL "${process[origin-1]}" "${process[asia-relay-0-1]}"
-at 60 && play origin-1 && play asia-relay-0-1
+if [[ $cut ]]; then
+	# The switch drops the packets, so their senders have counted them.
+	ports() { for name in "${names[@]}"; do if [[ $name == $1-* ]]; then printf 'port%d,' "${number[$name]}"; fi; done; }
+	at 40 && nft "add table bridge cut; add chain bridge cut links { type filter hook forward priority 0; }
+		add rule bridge cut links iifname { $(ports origin) } oifname { $(ports asia) } drop
+		add rule bridge cut links iifname { $(ports asia) } oifname { $(ports origin) } drop"
+	at 80 && nft delete table bridge cut
+else
+	at 40 && kill -KILL "${process[origin-1]}" "${process[asia-relay-0-1]}"
+	at 60 && play origin-1 && play asia-relay-0-1
+fi
 wait "${process[trainers]}"
 sleep 2 # for the last page of each node's record
 freshet-lab merge "$scenario" . >report.json

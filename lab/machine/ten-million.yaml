@@ -1,14 +1,15 @@
 # For separate machines: see docs/separate-machines.md. The faults are the operator's to make.
 # A shard changes as fast as one of 24 does at 3 TB.
 about: 10 million rows a second. Steady state, and then an origin leader and a relay lose power.
-size: 33GB
-speed: 40
+size: 20GB
+speed: 66
 precision: auto
 rtt: 80ms
-origins: 100
-groups: 200
-partitions: 200
+origins: 60
+groups: 360
+partitions: 360
 shards: 10
+wide_shard: 4
 bound: 60s real
 warm_up: 60s real
 measure: 150s real
@@ -19,7 +20,9 @@ faults:
   - {at: 60s real, do: kill, nodes: asia-relay-0-1, for: 20s real}
 expect:
   - {figure: calm_rows_per_second, at_least: 10_000_000}
+  - {figure: calm_published_share, at_least: 0.98}
   - {figure: published_share, at_least: 0.98}
+  - {figure: publish_stall_real_s, at_most: 3}
   - {figure: rows_failed, at_most: 0}
   - {figure: calm_publish_p99_ms, at_most: 250}
   # Exact rows change 2.4 times as fast as a link carries them, so they must wait.
@@ -36,5 +39,8 @@ last_line:
   - calm_lab_cpu_us_per_row
   - calm_shared_share
   - calm_cores_busy
+  - publish_p99_ms
+  - mean_staleness_real_s
+  - total_error
   - publish_stall_real_s
   - bystanders_not_ready

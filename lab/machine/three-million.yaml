@@ -1,13 +1,14 @@
 # For separate machines: see docs/separate-machines.md. The faults are the operator's to make.
 about: 3 million rows a second. Steady state, and then an origin leader and a relay lose power.
-size: 10GB
-speed: 40
+size: 8GB
+speed: 50
 precision: auto
 rtt: 80ms
-origins: 48
-groups: 96
-partitions: 96
-shards: 8
+origins: 24
+groups: 144
+partitions: 144
+shards: 4
+wide_shard: 4
 bound: 60s real
 warm_up: 60s real
 measure: 150s real
@@ -18,7 +19,9 @@ faults:
   - {at: 60s real, do: kill, nodes: asia-relay-0-1, for: 20s real}
 expect:
   - {figure: calm_rows_per_second, at_least: 3_000_000}
+  - {figure: calm_published_share, at_least: 0.98}
   - {figure: published_share, at_least: 0.98}
+  - {figure: publish_stall_real_s, at_most: 3}
   - {figure: rows_failed, at_most: 0}
   - {figure: calm_publish_p99_ms, at_most: 250}
   # Exact rows change 2.4 times as fast as a link carries them, so they must wait.
@@ -35,5 +38,8 @@ last_line:
   - calm_lab_cpu_us_per_row
   - calm_shared_share
   - calm_cores_busy
+  - publish_p99_ms
+  - mean_staleness_real_s
+  - total_error
   - publish_stall_real_s
   - bystanders_not_ready

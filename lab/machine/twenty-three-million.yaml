@@ -19,7 +19,9 @@ faults:
   - {at: 60s real, do: kill, nodes: asia-relay-0-1, for: 20s real}
 expect:
   - {figure: calm_rows_per_second, at_least: 23_000_000}
+  - {figure: calm_published_share, at_least: 0.98}
   - {figure: published_share, at_least: 0.98}
+  - {figure: publish_stall_real_s, at_most: 3}
   - {figure: rows_failed, at_most: 0}
   - {figure: calm_publish_p99_ms, at_most: 250}
   # Exact rows change 2.4 times as fast as a link carries them, so they must wait.
@@ -36,5 +38,8 @@ last_line:
   - calm_lab_cpu_us_per_row
   - calm_shared_share
   - calm_cores_busy
+  - publish_p99_ms
+  - mean_staleness_real_s
+  - total_error
   - publish_stall_real_s
   - bystanders_not_ready

@@ -79,7 +79,7 @@ func (m *membership) reshard(f *Fault, named []Node) error {
 		for range relaysOfShard {
 			f.Joining = append(f.Joining, m.newNode(Relay, region, shard, f.Shards))
 		}
-		for range m.PlainHosts(region) {
+		for range m.plainHostsOfShard(region, shard) {
 			f.Joining = append(f.Joining, m.newNode(Host, region, shard, f.Shards))
 		}
 	}

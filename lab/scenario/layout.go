@@ -74,7 +74,7 @@ func (s Setting) Nodes() []Node {
 	for _, region := range s.RegionNames() {
 		nodes = append(nodes, s.relays(region)...)
 		for shard := range s.Shards {
-			for i := range s.PlainHosts(region) {
+			for i := range s.plainHostsOfShard(region, shard) {
 				nodes = append(nodes, s.servingNode(Host, region, shard, s.Shards, i+1))
 			}
 		}
@@ -108,6 +108,14 @@ func (s Setting) PlainHosts(region string) int {
 		return max(1, s.hostsNamed[region])
 	}
 	return copies - relaysOfShard
+}
+
+// plainHostsOfShard differs from PlainHosts only for the wide shard.
+func (s Setting) plainHostsOfShard(region string, shard int) int {
+	if region == regionNames[0] && shard == 0 {
+		return max(s.WideShard, s.PlainHosts(region))
+	}
+	return s.PlainHosts(region)
 }
 
 var hostName = regexp.MustCompile(`^(\w+)-host-\d+-(\d+)$`)

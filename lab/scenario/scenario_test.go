@@ -134,6 +134,19 @@ func TestOneNameTakesOneRelayOfEveryPartitionInEitherLayout(t *testing.T) {
 	}
 }
 
+func TestOnlyOneShardIsWide(t *testing.T) {
+	var got []string
+	for _, node := range (Setting{Regions: 2, Shards: 2, WideShard: 3}).Nodes() {
+		if node.Role == Host {
+			got = append(got, node.Name)
+		}
+	}
+	want := []string{"europe-host-0-1", "europe-host-0-2", "europe-host-0-3", "europe-host-1-1", "asia-host-0-1", "asia-host-1-1"}
+	if !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
 func TestFleetsCountRelaysAmongTheirHosts(t *testing.T) {
 	for name, want := range map[string]int{"direct": 6, "fleet-few": 8, "fleet": 504, "fleet-restart": 504} {
 		s, err := Load(name)

@@ -84,6 +84,8 @@ type Setting struct {
 	Relays          int  `json:"relays"`
 	// Copies says how many hosts serve each shard, relays included, for the regions that do not have the default.
 	Copies map[string]int `json:"copies,omitempty"`
+	// WideShard, if set, is how many plain hosts the first shard of the first region has.
+	WideShard int `json:"wide_shard,omitempty" yaml:"wide_shard"`
 
 	hostsNamed map[string]int // by the scenario's faults, in each region's shards
 }
@@ -176,6 +178,7 @@ func (s Setting) check() error {
 		require(s.Trainers == 1 || s.PublishEvery.Length > 0, "several trainers need publish_every, such as '1s real'"),
 		require(s.Readers >= 1 && s.LookupDeadline >= 0, "readers and lookup_deadline must be above 0"),
 		require(s.System != Redis || s.Trainers == 1 && s.Readers == 1, "Redis runs only with one trainer, and one reader in each region"),
+		require(s.WideShard >= 0, "wide_shard must be a number of plain hosts"),
 		require(s.Shaper >= 1, "shaper must be at least 1"),
 		require(s.Loss >= 0 && s.Loss < 1, "loss is a chance, such as 0.02"),
 		require(s.Regions >= 1 && s.Regions <= len(regionNames), fmt.Sprintf("regions must be from 1 to %d", len(regionNames))),

@@ -14,7 +14,6 @@ import (
 	"github.com/larkfeed/freshet/lab/cluster"
 	"github.com/larkfeed/freshet/lab/machine"
 	"github.com/larkfeed/freshet/lab/network"
-	"github.com/larkfeed/freshet/lab/scenario"
 	"github.com/larkfeed/freshet/lab/tally"
 	"github.com/larkfeed/freshet/lab/workload"
 )
@@ -39,7 +38,7 @@ func writeFile(t *testing.T, name, text string) string {
 // startCluster returns the plan of a run against a new cluster on loopback.
 func startCluster(t *testing.T, precision string) machine.Plan {
 	plan, folder := machine.Plan{Scenario: writeFile(t, "small.yaml", fmt.Sprintf(small, precision)), Out: t.TempDir()}, t.TempDir()
-	s := must(scenario.Load(plan.Scenario))
+	s := must(plan.LoadScenario(plan.Scenario))
 	c := must(cluster.Start(cluster.Options{
 		Setting: s.Setting, Tables: cluster.Tables(must(s.LoadWorkload()), s.Precision), Network: network.Loopback(), Scratch: folder, Logs: folder,
 		Program: must(binary.Build(t.Context(), binary.Freshet, folder, false)),
@@ -70,7 +69,7 @@ func driveTwoSlices(t *testing.T, plan machine.Plan) {
 	}
 	drives.Wait()
 	outcomes, _, err := readFolder(plan.Out)
-	if err := errors.Join(err, checkOneRun(must(scenario.Load(plan.Scenario)).Setting, outcomes, nil)); err != nil {
+	if err := errors.Join(err, checkOneRun(must(plan.LoadScenario(plan.Scenario)).Setting, outcomes, nil)); err != nil {
 		t.Fatal(err)
 	}
 	for _, o := range outcomes {

@@ -47,6 +47,7 @@ func (r *review) reviewFaults() {
 		worst := max(r.meanStaleness(others, began, recovered), r.meanStaleness(others, ended, max(recovered, ended+calmBefore)))
 		r.set("others_rise", worst/usual-1)
 		r.set("others_rise_s", worst-usual)
+		r.set("others_rise_real_s", (worst-usual)/r.Speed)
 		if r.shaped {
 			r.set("extra_bytes_share", (r.meanInflow(concerned, began)-r.meanInflow(others, began))/float64(r.Size))
 		}
