@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// This file has the scenarios of docs/cold-start.md, in which the origin must wait for its relays.
+// This file has the scenarios of docs/recovery.md, in which the origin must wait for its relays.
 
 // coldStarts cuts the origin's power three times. No origin disk is lost, so no publish may be.
 func coldStarts(r *run) {

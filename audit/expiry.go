@@ -39,7 +39,7 @@ func (r *run) trainSeldom(ctx context.Context) {
 	})
 }
 
-// expiry follows docs/expiry.md and docs/guards.md.
+// expiry follows docs/tables.md and docs/rollback.md.
 func expiry(r *run) {
 	chaos(r)
 	first := r.model.tables[r.model.indexOf(expiringTable)].first

@@ -9,7 +9,7 @@ import (
 	"slices"
 )
 
-// growing follows docs/growing.md. It loses no disk, since a move may then need an override.
+// growing follows docs/origin.md. It loses no disk, since a move may then need an override.
 func growing(r *run) {
 	endServed, endPublished := r.served("P84"), r.published("P84", 10*second)
 	r.addOrigins("origin-4", "origin-5")

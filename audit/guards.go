@@ -17,7 +17,7 @@ var guardedTable = table{name: "guarded", format: "fp32", precision: "exact", di
 
 func withGuards(l *layout) { l.guards = true }
 
-// isGuardRefusal goes by the text in docs/guards.md, which is all that the record keeps of an error.
+// isGuardRefusal goes by the text in docs/rollback.md, which is all that the record keeps of an error.
 func isGuardRefusal(text string) bool { return strings.Contains(text, "over the table's max_") }
 
 // trainWildly breaks a limit in one row of every third batch. Nobody deletes a row of its table.

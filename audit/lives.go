@@ -127,7 +127,7 @@ func regionReturns(r *run) {
 	}
 }
 
-// upgrade follows docs/upgrade.md, "If a protocol has changed", from the program that --earlier names.
+// upgrade follows docs/upgrade.md, "Upgrade when a protocol has changed", from the program that --earlier names.
 func upgrade(r *run) {
 	roll := func(nodes []*node) {
 		for _, n := range nodes {

@@ -143,7 +143,7 @@ func (r *run) begin() {
 	if !r.await("the first load", "P20", time.Minute, r.differences) || !r.awaitReady("P24", time.Minute, r.find(anySite)...) {
 		fatal("the cluster did not begin: %s", r.record.Waits[len(r.record.Waits)-1].Missing)
 	}
-	if l.history > 0 { // Otherwise a rollback asks before it deletes rows. See docs/receipts.md.
+	if l.history > 0 { // Otherwise a rollback asks before it deletes rows. See docs/tables.md.
 		r.insist("P94", "release", "complete", baseRelease)
 	}
 	r.changeBudget(l.budget, l.egress)

@@ -12,7 +12,7 @@ import (
 // onlyEmptied matches the warning of an origin that has heard every relay after a cold start, and names those that could tell it nothing.
 var onlyEmptied = regexp.MustCompile(`backup\. Nothing can be learned from the empty or damaged folders of (.*?)( and \d+ more)?\. `)
 
-// resumeWhenAsked is the operator of docs/cold-start.md. It vouches for the origin only while that is on its newest folders, and only
+// resumeWhenAsked is the operator of docs/recovery.md. It vouches for the origin only while that is on its newest folders, and only
 // in place of relays whose folders a fault has harmed. Any other wait must end by itself, or the run reports a hang.
 func (r *run) resumeWhenAsked() {
 	isUnharmed := func(name string) bool {

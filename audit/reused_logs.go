@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// reusedLogs cuts the power while the origin writes over old files of its log, as docs/origin.md says that it does.
+// reusedLogs cuts the power while the origin writes over old files of its log.
 // A node does so only once it has logged hundreds of megabytes since its start, which takes a flood.
 func reusedLogs(r *run) {
 	defer r.flood(75, 25*time.Millisecond)()

@@ -379,7 +379,7 @@ func strainLinks(r *run) {
 	r.chaos(length*3/4, 6, []mischief{cutLink, badLink, badLink}, []mischief{restartRegion, restartOrigin, freeze("origin", "relay"), crashLoop("origin", "relay")})
 }
 
-// tables follows docs/snapshots.md, "Adding and dropping a table", and docs/precision.md, "Switch it on".
+// tables follows docs/tables.md, and docs/freshness.md, "Switch it on".
 func tables(r *run) {
 	var faults sync.WaitGroup
 	defer faults.Wait()
@@ -465,7 +465,7 @@ func clocks(r *run) {
 		[]mischief{restart("origin"), restart("origin"), restartOrigin, badFolder("origin")}, []mischief{island, tangle, badFolder("relay", "host")})
 }
 
-// fullDisks follows docs/origin.md, "Failures", and docs/runbook.md, "FreshetNodeTrouble".
+// fullDisks follows docs/origin.md, "What the origin survives", and docs/runbook.md, "FreshetNodeTrouble".
 func fullDisks(r *run) {
 	served, published := r.served("P31"), r.published("P31", 10*second)
 	site := r.anyRegion(r.random)
@@ -510,7 +510,7 @@ func jumbledLinks(r *run) {
 	}
 }
 
-// rolling follows docs/upgrade.md, "If no protocol has changed".
+// rolling follows docs/upgrade.md, "Restart a cluster node by node".
 func rolling(r *run) {
 	defer r.served("P36")()
 	defer r.published("P36", 5*second)()
@@ -645,7 +645,7 @@ func (r *run) lost(since moment) {
 	r.onBackup.Store(true)
 }
 
-// acceptLoss goes on without a salvage, as docs/origin.md says.
+// acceptLoss goes on without a salvage, as docs/recovery.md allows.
 func (r *run) acceptLoss() {
 	r.overrideAndRestartWriters()
 	r.reopen()
@@ -810,7 +810,7 @@ func (r *run) rollBackOrigin() {
 	r.awaitWarning("P34", 30*second, "origin_behind", true)
 }
 
-// override follows docs/origin.md, "Overriding".
+// override follows docs/recovery.md, "Two members of a group are gone".
 func override(r *run) {
 	r.backUp(r.find(anySite)...)
 	for range 1 + r.random.IntN(2) {
@@ -900,7 +900,7 @@ func twoDisks(r *run) {
 	}
 }
 
-// replace follows docs/origin.md, "Replacing a node".
+// replace follows docs/origin.md, "Replace a node".
 func replace(r *run) {
 	for i := range 2 {
 		origins := shuffled(r.random, r.origins())

@@ -45,7 +45,7 @@ func (r *run) sparseChange(random *rand.Rand) (change, bool) {
 	return c, true
 }
 
-// newTables follows docs/snapshots.md, "Adding and dropping a table", for one sparse table after another.
+// newTables follows docs/tables.md, for one sparse table after another.
 func newTables(r *run) {
 	defer r.inBackground(func() {
 		r.chaos(length*5/4, 3, []mischief{tangle, tangle, loseBothRelays, restartRegion}, []mischief{island, cutSiblings, cutRelayLink, splitRelays},

@@ -60,7 +60,7 @@ func (r *run) overloadAds() (stop func()) {
 	return r.ending("overload", "of ads", cancel, wait, func() { p.Close() })
 }
 
-// twoModels follows docs/models.md. Each model is held to its own bound throughout.
+// twoModels follows docs/releases.md. Each model is held to its own bound throughout.
 func twoModels(r *run) {
 	stop := r.overloadAds()
 	defer stop()

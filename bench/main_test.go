@@ -1,5 +1,5 @@
 // Package bench measures the costs that the lab's scenario cost leaves out, such as those of a full link and of a restart.
-// Each benchmark is one long run that checks its answers. docs/cost.md lists them.
+// Each benchmark is one long run that checks its answers. bench/README.md lists them.
 package bench
 
 import (

@@ -9,7 +9,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
-// A cluster's further models have tables named like "items@ads"; see docs/models.md.
+// A cluster's further models have tables named like "items@ads"; see docs/releases.md.
 
 // InModel is like Live for any model. That of the tables at the top of the configuration is "base".
 func (r *Reader) InModel(name string) (*Reader, error) {

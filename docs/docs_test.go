@@ -72,6 +72,21 @@ func TestLinksLeadSomewhere(t *testing.T) {
 	}
 }
 
+// Error messages, alerts and comments send their readers to pages too.
+func TestSourcesNameOnlyPagesThatExist(t *testing.T) {
+	documents := read(t, ".md")
+	for _, suffix := range []string{".go", ".py", ".proto", ".yaml", ".tpl", ".sh", ".service"} {
+		for name, source := range read(t, suffix) {
+			for _, link := range find(`\b(docs/[a-z-]+\.md(?:#[\w-]+)?)`, source) {
+				page, anchor, _ := strings.Cut(link, "#")
+				if text, exists := documents[page]; !exists || anchor != "" && !slices.Contains(anchors(text), anchor) {
+					t.Errorf("%s names %s, which is not there", name, link)
+				}
+			}
+		}
+	}
+}
+
 // The journal is left out: it also speaks of what has been removed.
 func TestTheTestsThatDocumentsNameExist(t *testing.T) {
 	var tests []string

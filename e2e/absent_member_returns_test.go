@@ -111,7 +111,7 @@ func TestAPublishIsOnTwoDisksAfterTheAbsentMemberOfAnOverrideReturns(t *testing.
 }
 
 // The whole origin was started on a backup by mistake. docs/recovery.md says to restart it on the newer folders, and
-// docs/origin.md to restart one node at a time. Publishes must still be on two disks meanwhile, so the node on
+// docs/upgrade.md to restart one node at a time. Publishes must still be on two disks meanwhile, so the node on
 // its newer folder counts for nothing until an override. The region is cut off, or it would stop all publishes by itself.
 func TestAPublishIsOnTwoDisksWhileAnOriginGoesBackToItsNewerFolders(t *testing.T) {
 	plan := smallest()

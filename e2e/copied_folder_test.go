@@ -81,7 +81,7 @@ func TestAnOriginOnDisksThatWereRolledBackWaitsForItsOnlyRegion(t *testing.T) {
 	}
 }
 
-// The operator follows docs/recovery.md, "If the newer folders still exist".
+// The operator follows docs/recovery.md, "Go back to the newer folders".
 func TestPublishesThatABackupAcknowledgedOutliveTheReturnToNewerFolders(t *testing.T) {
 	plan := smallest()
 	plan.Copies, plan.Cuttable = 0, true

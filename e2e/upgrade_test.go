@@ -38,7 +38,7 @@ func buildWithTheLastProtocol(t *testing.T) string {
 	return program
 }
 
-// This follows docs/upgrade.md, "If a protocol has changed". The relays do not serve, so readers depend on their lists of hosts.
+// This follows docs/upgrade.md, "Upgrade when a protocol has changed". The relays do not serve, so readers depend on their lists of hosts.
 func TestANewReaderFindsAHostThroughoutAnUpgrade(t *testing.T) {
 	plan := smallest()
 	plan.Dedicated, plan.Binary = true, filepath.Join(t.TempDir(), "freshet")

@@ -7,6 +7,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [What we took from QuickUpdate and Ekko, and what we did not](prior-work.md)
 - [The folders are the layers](layers-as-folders.md)
 - [The field's words in the code](vocabulary.md), with the old ones that earlier entries use
+- [A manual by task](a-manual-by-task.md), the [details that left it](details-that-left-the-manual.md), and the [older results](older-results.md)
 - [One copy, three roles](one-copy-three-roles.md)
 - [A copy is named by release and partition](a-copys-id.md)
 - [Pacing bulk work](pacing-bulk-work.md)

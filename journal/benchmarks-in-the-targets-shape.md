@@ -5,7 +5,7 @@ an origin that collapses, and hosts that stay collapsed. Nothing in the reposito
 
 The scenarios `crowd`, `slow-origin`, `origin-overload` and `lookup-overload` were built on a branch from `cce6a6c3` that leaves the product unchanged.
 **The reference is `b66370e3`,** the last commit of that branch, which also has [the shard's benchmark](the-shard-benchmark.md). Later ratios are measured against it, in turns, three times each.
-[cost.md](../docs/cost.md#many-trainers) and [overload.md](../docs/overload.md) define them. [A cheaper lab](a-cheaper-lab.md) has the work on the lab's own cost.
+[lab/README.md](../lab/README.md#many-trainers) and [lab/README.md](../lab/README.md#overload) define them. [A cheaper lab](a-cheaper-lab.md) has the work on the lab's own cost.
 
 ## A crowd of trainers
 

@@ -10,7 +10,7 @@ Each fix added one more inference, and testers found [529](bugs/529-rescue-leave
 ## The rule
 
 Every load opens its tables in the catalog, and its end gives them a receipt. A receipt names a point: each group's version, and the id of the term that issued it.
-A log or a salvage proves a point only if it has that version under that term. Whatever cannot be proved is open again. [docs/receipts.md](../docs/receipts.md) has what users see.
+A log or a salvage proves a point only if it has that version under that term. Whatever cannot be proved is open again. [docs/tables.md](../docs/tables.md#when-a-table-is-complete) has what users see.
 
 ## Options
 

@@ -117,7 +117,7 @@ A host that gets next to no rows (`fleet`) takes 0.0006 cores of its relays. Fil
 
 **The other relay stands by.** A host turns to it when it says that it imports, when the importer's connection breaks, or after 1.5 s of silence.
 New rows come at once. The frontier waits for a comparison of the partition, which we estimate at a minute for a shard of 125 GB.
-It also turns to it once the importer's rows have come too slowly for 20 s; see [a sick relay](../docs/sick-relays.md). [More](one-relay-and-one-block.md).
+It also turns to it once the importer's rows have come too slowly for 20 s; see [a sick relay](details-that-left-the-manual.md#sick-relays). [More](one-relay-and-one-block.md).
 
 ## Two thousand hosts
 

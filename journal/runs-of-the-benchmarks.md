@@ -40,7 +40,7 @@ On those 8 cores at 256 MB, old and new alternately, the origin took 34.1, 34.7 
 So the gain is 9% there, and the single run above may flatter it. A region adds 2 to 4.5 µs.
 
 Three more runs of the first two lines fell behind while the machine's host was busy, and are void. So is the one with eight regions, which ran out of cores.
-With no region connected and uniform writes, a row costs [about 7 µs](../docs/results.md#origin-scale-out), so the target leaves next to nothing for feeds.
+With no region connected and uniform writes, a row costs [about 7 µs](older-results.md#origin-scale-out), so the target leaves next to nothing for feeds.
 
 The cause of the miss is [waiting for memory](waiting-for-memory.md): each row is tracked for four regions on three nodes, and sent 1.5 times.
 At this speed the bound is 15 real seconds, and the runs in the first three lines had 380 to 940 lookups refused, old and new alike.

@@ -1,6 +1,6 @@
 # Runs of the lab, up to 8be687e0
 
-All figures are from [the lab](../docs/lab.md), on the `reference` workload unless another is named, in model seconds. Where there are
+All figures are from [the lab](../lab/README.md), on the `reference` workload unless another is named, in model seconds. Where there are
 three seeds, each column has the worst. No run of Freshet on this page broke a promise, apart from the bound where that is switched off.
 
 **The baseline is commit `71ad8a8`,** the first that did the main job under the lab. The peers were measured with it.

@@ -6,7 +6,7 @@ At the target a shard is two relays and 19 plain hosts, and takes 960,000 rows a
 uses the machine up long before a host is busy. So it never showed that the shard collapses. A throw-away rig did, but held each rate for only 5 to 10 s,
 had no audits, compared a sample of rows, read the product's own gauges to say who had caught up, and had rows that decoded in half the time of the lab's.
 
-`bench/shard` replaces it. [The manual](../docs/shard-benchmark.md) says what it does. The figures here are of the product of `cce6a6c3`, unchanged.
+`bench/shard` replaces it. [The manual](../bench/README.md#one-shard) says what it does. The figures here are of the product of `cce6a6c3`, unchanged.
 
 ## Rows that cost as much as the reference's
 

@@ -48,7 +48,7 @@ By reading, no clock orders two histories in `Judge`, in the removal of a redund
 ## Left as it is
 
 - If one member is down and a second restarts, the group has no leader until the first is back or an operator overrides. That is the older rule for a restarted member, and status says so. `freshet resume` does not stand in for an origin node.
-- Relays that are stopped slowly, before the origin, still recall a dead one. [cold-start.md](../docs/cold-start.md) says to stop the origin first.
+- Relays that are stopped slowly, before the origin, still recall a dead one. [docs/recovery.md](../docs/recovery.md#after-a-loss-of-power) says to stop the origin first.
 - After a false `resume`, publishes go on beside hosts that are ahead. [recovery.md](../docs/recovery.md) says so.
 - `freshet reopen` advises restarting trainers even if there was no override.
 - **Open:** with twelve clusters on four cores, a group was waiting again just after a `resume` had succeeded, in the control of `TestAnOverrideKeepsWhatAnIntactDiskBringsBack`.

@@ -17,7 +17,7 @@ A block of which a row was skipped also replays from a relay's folder, as plain 
 ## What did not hold
 
 **`together` failed on seed 89003,** and was not run again. Its record shows no lost row and no wrong answer. But a rollback could not finish, and that is a defect, which is not fixed.
-Three origin nodes lost power within 10 s, around the start of a rollback to 00:02:00. It restored five groups, and then [failed and said so](../docs/rollback.md#history), since only one node had kept group 1's changes from 00:02:08 on.
+Three origin nodes lost power within 10 s, around the start of a rollback to 00:02:00. It restored five groups, and then [failed and said so](../docs/rollback.md#how-far-back-you-can-go), since only one node had kept group 1's changes from 00:02:08 on.
 Each later try asked for `--trust-one-copy`, which the audit does not give. So the writers stayed stopped, and both `hang` breaches are real.
 
 *The other breaches are the audit's mistake.* It records a rollback only once that has succeeded, so it knew of no publish that could have given the restored rows.

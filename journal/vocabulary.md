@@ -57,7 +57,7 @@ Four words now name one thing each. As a verb of plain English, "claim" stays.
   so six fields now have a tag. Without one, an old log's first record would have decoded, with no error, to an empty membership.
 - **Protobuf field numbers.** Only names changed, and only in the internal protocols.
 - **The API, flags, metrics, status codes and folders,** and the messages that speak of them. So users still read "set aside", "mended" and a tower's "seal".
-  Changing those would break alerts and scripts, and gain a user nothing. The cost is three pairs of words, which [ARCHITECTURE.md](../ARCHITECTURE.md#other-words-in-the-code) lists.
+  Changing those would break alerts and scripts, and gain a user nothing. The cost is three pairs of words, which [ARCHITECTURE.md](../ARCHITECTURE.md#words-in-the-code) lists.
 - **The lab's `Roster`,** which is named after its flag `--roster`.
 - **`Patience` and `Impatient` in the audit's saved records.** `gob` goes by field name, and has no tags.
 

@@ -1,6 +1,6 @@
 #!/bin/bash
 # shares.sh PROGRAM PROFILE ROWS divides a CPU profile of freshet-lab among the lab's own work, Freshet's clients and
-# Go's runtime, in µs for each row. ROWS is the run's rows_per_second. docs/cost.md says how to take the profile.
+# Go's runtime, in µs for each row. ROWS is the run's rows_per_second. lab/README.md says how to take the profile.
 set -euo pipefail
 go tool pprof -traces -unit=us "$1" "$2" 2>/dev/null | awk -v rows="$3" '
 function part(stack) {

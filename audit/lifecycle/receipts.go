@@ -7,7 +7,7 @@ import (
 	"github.com/larkfeed/freshet/client"
 )
 
-// This file has the steps of docs/receipts.md: trainers that fill their tables, and trainers that are killed while they do.
+// This file has the steps of docs/tables.md: trainers that fill their tables, and trainers that are killed while they do.
 
 // wholeness is what the manual says of a release's receipts.
 type wholeness string

@@ -81,7 +81,7 @@ func (o *operator) expire() bool {
 	return true
 }
 
-// drop follows docs/snapshots.md, and then makes the table an empty one that takes rows again.
+// drop follows docs/tables.md, and then makes the table an empty one that takes rows again.
 func (o *operator) drop() bool {
 	r, _ := draw(o.random, o.releases, isServed)
 	o.setRetired(r, true)

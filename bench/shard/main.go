@@ -1,5 +1,5 @@
 // Command shard measures one shard under TLS: two real relays and their plain hosts, behind a stand-in for the origin.
-// docs/shard-benchmark.md says how to run it, and what its figures mean.
+// bench/README.md says how to run it, and what its figures mean.
 //
 // Only origin.go and grid.go use the product's internals. The rest knows the nodes as their users do:
 // by the command line, lookups, scans and one metric.

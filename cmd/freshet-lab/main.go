@@ -1,5 +1,5 @@
 // Freshet-lab measures Freshet and checks its promises from outside, on real
-// processes and shaped links. docs/lab.md explains it.
+// processes and shaped links. lab/README.md explains it.
 package main
 
 import (

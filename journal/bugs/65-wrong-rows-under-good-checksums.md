@@ -33,7 +33,7 @@ A host served it after a restart. With three origin members forged differently, 
 - If every member of a group that could lead has restarted, the regions are not fed until a round of digests ends. That round goes eight times as fast: by arithmetic, at most 640 MiB a second for a group.
 - A restarted origin node [passes `/readyz` only after such a round](rolling-restart-withholds-every-member.md).
 - Members that differ with no majority now stop their regions at the bound. `freshet import` reads the origin, so it is refused too: a trainer must publish the rows.
-- `Verify` and `Verified` are new messages. An older sender ignores the first, so upgrade in the [documented order](../../docs/guide.md#7-upgrade), or a restarted node waits.
+- `Verify` and `Verified` are new messages. An older sender ignores the first, so upgrade in the [documented order](../../docs/upgrade.md), or a restarted node waits.
 
 **Not built.** Letting an unverified relay feed nobody is simpler, but an empty sibling would then fetch the whole partition across the link.
 

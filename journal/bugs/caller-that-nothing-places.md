@@ -13,7 +13,7 @@ The same once held for [any caller of a new host](new-host-places-no-caller.md).
 **Fix.** A site that is given `networks` serves only the callers that it can place in itself. The error and the node's log say to add the address.
 One network may be listed under several sites, so that a machine which is in none of them can be let in.
 
-**Cost.** A file whose `networks` leave out some of a site's machines used to work, and now shuts them out. [The guide](../../docs/guide.md#7-upgrade) says to check before an upgrade.
+**Cost.** A file whose `networks` leave out some of a site's machines used to work, and now shuts them out. [The guide](../../docs/upgrade.md) says to check before an upgrade.
 
 **What was tried.** We refused such callers whatever the file said, and the test passed. But no scenario of the audit could then start, since its clients are in no node's subnet.
 Nor could any cluster whose file is from before `networks`, unless all its trainers and rankers shared a /24 with its nodes. That is worse, so it was undone.

@@ -8,7 +8,7 @@ A copy of a relay's folder has the catalog, and so the same addresses. That case
 **Found by** the author of the fix for the wider bug.
 
 **Why it stays.** Take a live host whose disk has been moved to another machine, and whose `--relay` is down. Its folder, its flags and all that it hears are the same as the drill's host's, and so is all that it says to the live relays.
-That one must join: a host [restarts even if its `--relay` addresses are gone](../../docs/relays.md#what-it-costs). So the drill's host joins too.
+That one must join: a host [restarts even if its `--relay` addresses are gone](../../docs/relays.md#add-a-relay). So the drill's host joins too.
 
 **Meanwhile,** start a drill's relays and hosts on empty folders, or keep it where it cannot reach the live nodes.
 

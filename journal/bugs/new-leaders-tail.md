@@ -1,6 +1,6 @@
 # A new leader's unacknowledged publishes keep acknowledged rows from being merged
 
-**Closed: see the end.** No fix has been tried. The rows are not lost: they stay in a folder that status names, and [`--doubtful take`](../../docs/origin.md#a-member-that-comes-back-after-an-override) brings them back.
+**Closed: see the end.** No fix has been tried. The rows are not lost: they stay in a folder that status names, and [`--doubtful take`](../../docs/recovery.md#rows-that-turn-up-later) brings them back.
 
 **How it shows.** A leader was elected, and cut off before its first publish. It logged one of 100 rows, which nobody acknowledged. The other two elected a leader, and acknowledged those rows anew.
 One of them then lost its disk, and the group was overridden on the first leader. When the other returned, all 100 rows stayed aside as doubtful, and the origin kept the unacknowledged values.

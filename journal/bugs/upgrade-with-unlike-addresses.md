@@ -9,7 +9,7 @@ Then neither imported, and the region refused. Status offered to make the origin
 
 **Fix.** A relay that the origin has at another address fails `/readyz`, so the upgrade stops while its sibling still imports. It goes on answering lookups and feeding hosts.
 `/readyz` and status name the recorded address, and say which file to correct. Neither way waits out the bound, since the sibling can confirm a move.
-If both were upgraded all the same, one can [stand in](../../docs/relays.md#replace-a-relay) for the recorded address. [The upgrade's steps](../../docs/guide.md#7-upgrade) begin with the files.
+If both were upgraded all the same, one can [stand in](../../docs/relays.md#replace-a-relay) for the recorded address. [The upgrade's steps](../../docs/upgrade.md) begin with the files.
 
 **Test.** `TestARelayThatTheOriginHasAtAnotherAddressIsNotReady`.
 

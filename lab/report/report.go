@@ -39,7 +39,7 @@ type Report struct {
 	LastLine []string `json:"-"`
 }
 
-// Violation is one breach of a promise. docs/lab.md lists the kinds.
+// Violation is one breach of a promise. lab/README.md lists the kinds.
 type Violation struct {
 	Kind string  `json:"kind"`
 	At   float64 `json:"at_s"`

@@ -1,6 +1,6 @@
 // Package scenario reads the files that say what a run of the lab does: its
 // setting, its faults on a timeline, and what must come of them.
-// docs/scenarios.md describes the format.
+// lab/scenario/README.md describes the format.
 package scenario
 
 import (

@@ -1,6 +1,6 @@
 // Package serving measures one host from outside: what a lookup costs beside
 // Redis, how long it takes while the host has other work, what a client sees when
-// the host fails, and how much memory it needs. docs/serving.md has the results.
+// the host fails, and how much memory it needs. docs/results.md has the results.
 //
 // The host is part of a real cluster on loopback, with the usual staleness
 // target. Every row of every answer is checked.

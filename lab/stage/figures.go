@@ -14,7 +14,7 @@ import (
 	"github.com/larkfeed/freshet/lab/window"
 )
 
-// review works out a finished run's figures. docs/scenarios.md defines each.
+// review works out a finished run's figures. lab/scenario/README.md defines each.
 type review struct {
 	*stage
 	result   *tally.Result

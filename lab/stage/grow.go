@@ -10,7 +10,7 @@ import (
 	"github.com/larkfeed/freshet/lab/network"
 )
 
-// changeOrigin does what docs/growing.md tells an operator to do.
+// changeOrigin does what docs/origin.md tells an operator to do.
 func (d *director) changeOrigin(ctx context.Context, joining, leaving []*cluster.Node) error {
 	if err := d.cluster.Change(joining, nil); err != nil {
 		return err

@@ -22,7 +22,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// TableActivity is what a table holds, and how it is written, sent and read. docs/status.md says how each figure is measured.
+// TableActivity is what a table holds, and how it is written, sent and read. docs/runbook.md says what each figure means.
 type TableActivity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`

@@ -1,5 +1,5 @@
 // Package expiry deletes the rows that nobody has published for their table's ttl.
-// docs/expiry.md is the manual, and journal/expiry.md has the reasons.
+// docs/tables.md is the manual, and journal/expiry.md has the reasons.
 //
 // Each Raft group keeps a [Clock] for the table in its log. Its leader advances that with a [Timekeeper], and deletes with a [Sweeper].
 // Neither of those holds anything that a new leader needs, and the log has the last word on each row: it deletes one only if its version is still old.

@@ -1,5 +1,5 @@
 // Package guard stops bad training before it is published. [Limits] refuse a batch, and a
-// [ScaleWatch] only notices one. docs/guards.md is the manual, and journal/guards.md has the reasons.
+// [ScaleWatch] only notices one. docs/rollback.md is the manual, and journal/guards.md has the reasons.
 //
 // Both run on a group's leader, before it proposes. They must never run when an entry is applied: a member
 // that replays its log over a newer checkpoint has other rows to compare with, and would decide otherwise.

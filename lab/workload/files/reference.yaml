@@ -1,5 +1,5 @@
 # The reference workload. Every headline figure is measured on it, so it never
-# changes: add another file beside it. docs/lab.md explains the fields.
+# changes: add another file beside it. lab/README.md explains the fields.
 tables:
   - {name: items, format: fp16, dimension: 128}
 populations:

@@ -1,4 +1,4 @@
-"""Follows docs/models.md."""
+"""Follows docs/releases.md."""
 
 import pickle
 import subprocess
