@@ -10,39 +10,53 @@ type Cursor struct {
 	Began uint64
 	// Unacknowledged is the first entry that the receiver may lack, and Next the first that it has not been sent.
 	Unacknowledged, Next uint64
-	// theirs is what the receiver held when it subscribed.
-	theirs Held
 	// told is the entry after the last one with which it was given positions.
 	told uint64
 }
 
 // Join returns a cursor at the log's end, for a receiver that will get all earlier rows in another way.
-func (l *Log[B]) Join(theirs Held) Cursor { return cursorAt(l.End(), theirs) }
+func (l *Log[B]) Join() Cursor { return cursorAt(l.End()) }
 
 // Resume returns a cursor from which the log has all that a receiver lacks, or false if there is no such place.
+//
+// It goes back to the last of this log's positions that the receiver holds. The cursor begins after that, at the
+// first entry that the receiver may lack: it has each one that is named in theirs, or whose name leads to such a name.
 func (l *Log[B]) Resume(theirs Held) (Cursor, bool) {
-	if theirs.CoversAny(l.last) {
-		return l.Join(theirs), true
-	}
-	for number := l.End() - 1; number >= l.First(); number-- {
-		if theirs.CoversAny(l.At(number).resumesFrom) {
-			return cursorAt(number, theirs), true
+	number, position, firstLacked := l.End(), l.last, l.End()
+	// proved is those names of the entry after this one that the receiver holds, and change is that entry's digest.
+	var proved Held
+	var change Digest
+	for !theirs.hasAny(position) {
+		if number == l.First() {
+			return Cursor{}, false
+		}
+		number--
+		entry := l.At(number)
+		changedNothing := position.hasAny(entry.resumesFrom)
+		if position = entry.resumesFrom; changedNothing {
+			continue
+		}
+		var held builder
+		for name := range entry.Names.All() {
+			if theirs.has(name) || proved.has(name.after(change)) {
+				held.add(name)
+			}
+		}
+		if proved, change = held.held(), entry.Digest; proved == nil {
+			firstLacked = number
 		}
 	}
-	return Cursor{}, false
+	return cursorAt(firstLacked), true
 }
 
-func cursorAt(number uint64, theirs Held) Cursor {
-	return Cursor{Began: number, Unacknowledged: number, Next: number, theirs: theirs}
+func cursorAt(number uint64) Cursor {
+	return Cursor{Began: number, Unacknowledged: number, Next: number}
 }
 
-// Spare moves a cursor past the entries that its receiver holds, and those that the caller knows to be needless.
+// Spare moves a cursor past the entries that the caller knows to be needless.
 // Call it whenever the cursor or the log's end has moved. It changes nothing but the cursor.
 func (l *Log[B]) Spare(c *Cursor, needless func(*B) bool) {
-	spared := func(number uint64) bool {
-		entry := l.At(number)
-		return needless(&entry.Block) || c.theirs.CoversAny(entry.Names)
-	}
+	spared := func(number uint64) bool { return needless(&l.At(number).Block) }
 	for c.Next < l.End() && spared(c.Next) {
 		if c.Unacknowledged == c.Next {
 			c.Unacknowledged++

@@ -19,15 +19,19 @@
 //	A's log    A1    A2    A3    A4          A dies. B never got A4.
 //	B's log    B1    B2    B3          B4    B1 to B3 are also named A1 to A3. B4 came from the origin.
 //	host       holds A2 and B1               It resumes after B1, is spared B2, and is sent B3 and B4.
-//	host       holds A4 and B2               It is sent only B4, and keeps what A4 gave it.
+//	host       holds A4 and B2               It is sent B3, which it knows by its name and skips, and B4.
 //
 // No relay waits for another, and nothing depends on which of them imports, on how many there are, or on their agreeing.
 //
-// # Epochs and dead branches
+// # Names
 //
-// No two sets of rows may ever have the same name. So a position is an index within an [Epoch], and a log begins a new epoch when
-// its copy starts, loses rows, or begins to take rows from a new session. The last is for a machine whose memory is rolled back:
-// it needs new sessions, so it cannot name other rows as its lost future did. A host on such a dead branch resumes where the branches part.
+// No two sets of rows may ever have the same name, even if a machine is rolled back with its memory and logs other blocks the
+// second time. So a position has a hash of all changes that led to it, and names are only ever compared for equality.
+// A copy has a block if it remembers one of the block's names, and an index proves nothing.
+// A host that holds a position of a lost future finds it in no log, and compares, unless it also holds an earlier one.
+//
+// A log begins a new [Epoch] when its copy starts or subscribes. A copy keeps the highest index of each
+// epoch, so after a rollback that is what lets a host take the new positions beside the lost ones.
 //
 // # What a position does not say
 //

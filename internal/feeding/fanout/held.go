@@ -10,10 +10,23 @@ import (
 // Epoch names a stretch of one relay's log. It is a hash, which no other stretch has.
 type Epoch uint64
 
-// Position names the rows that a relay had at one moment. Within an epoch, a higher index has all that a lower one has.
+// Position names the rows that a relay had at one moment.
 type Position struct {
 	Epoch Epoch
-	Index uint64
+	// Index only says which of two positions is worth keeping. A higher one may be of another future, and lack rows that a lower one has.
+	Index uint32
+	// Sum is a hash of all changes that led to the position.
+	Sum uint32
+}
+
+// Digest is a hash of the rows that one change brought.
+type Digest uint32
+
+// after returns the position to which a change leads.
+func (p Position) after(change Digest) Position {
+	var chained [8]byte
+	binary.LittleEndian.PutUint64(chained[:], uint64(p.Sum)<<32|uint64(change))
+	return Position{p.Epoch, p.Index + 1, uint32(xxh3.Hash(chained[:]))}
 }
 
 // Held is a few positions, at most one of each epoch, with the one last heard of first. The zero value is none.
@@ -29,7 +42,7 @@ const (
 	sumBytes      = 8
 )
 
-// HeldOf returns some positions as a Held. Of two in one epoch it keeps the place of the first, and the higher index.
+// HeldOf returns some positions as a Held. Of two in one epoch it keeps the later, in the place of the first.
 func HeldOf(positions ...Position) Held {
 	var b builder
 	for _, p := range positions {
@@ -49,35 +62,38 @@ func (h Held) All() iter.Seq[Position] {
 	}
 }
 
-// CoversAny reports whether a copy that holds h holds any of some other positions.
-func (h Held) CoversAny(others Held) bool {
-	ours := h.checked()
-	for theirs := others.checked(); len(theirs) > 0; theirs = theirs[positionBytes:] {
-		if covers(ours, positionAt(theirs)) {
+// in returns the position of an epoch, if there is one.
+func (h Held) in(epoch Epoch) (Position, bool) {
+	for p := range h.All() {
+		if p.Epoch == epoch {
+			return p, true
+		}
+	}
+	return Position{}, false
+}
+
+// has reports whether this very position is among them.
+func (h Held) has(wanted Position) bool {
+	p, found := h.in(wanted.Epoch)
+	return found && p == wanted
+}
+
+func (h Held) hasAny(others Held) bool {
+	for p := range others.All() {
+		if h.has(p) {
 			return true
 		}
 	}
 	return false
 }
 
-// coversAll reports whether a copy that holds h holds all of some other positions.
-func (h Held) coversAll(others Held) bool {
-	ours := h.checked()
-	for theirs := others.checked(); len(theirs) > 0; theirs = theirs[positionBytes:] {
-		if !covers(ours, positionAt(theirs)) {
+func (h Held) hasAll(others Held) bool {
+	for p := range others.All() {
+		if !h.has(p) {
 			return false
 		}
 	}
 	return true
-}
-
-func covers(encoded []byte, wanted Position) bool {
-	for ; len(encoded) > 0; encoded = encoded[positionBytes:] {
-		if held := positionAt(encoded); held.Epoch == wanted.Epoch && held.Index >= wanted.Index {
-			return true
-		}
-	}
-	return false
 }
 
 // With returns what a copy holds once it also holds news. If there are too many epochs, those longest unheard of are forgotten.
@@ -104,7 +120,7 @@ func (h Held) checked() []byte {
 }
 
 func positionAt(encoded []byte) Position {
-	return Position{Epoch(binary.LittleEndian.Uint64(encoded)), binary.LittleEndian.Uint64(encoded[8:])}
+	return Position{Epoch(binary.LittleEndian.Uint64(encoded)), binary.LittleEndian.Uint32(encoded[8:]), binary.LittleEndian.Uint32(encoded[12:])}
 }
 
 // builder gathers the positions of a new Held.
@@ -116,7 +132,9 @@ type builder struct {
 func (b *builder) add(p Position) {
 	for i := range b.count {
 		if known := &b.positions[i]; known.Epoch == p.Epoch {
-			known.Index = max(known.Index, p.Index)
+			if p.Index > known.Index {
+				*known = p
+			}
 			return
 		}
 	}
@@ -133,7 +151,8 @@ func (b *builder) held() Held {
 	encoded := make([]byte, 0, b.count*positionBytes+sumBytes)
 	for _, p := range b.positions[:b.count] {
 		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(p.Epoch))
-		encoded = binary.LittleEndian.AppendUint64(encoded, p.Index)
+		encoded = binary.LittleEndian.AppendUint32(encoded, p.Index)
+		encoded = binary.LittleEndian.AppendUint32(encoded, p.Sum)
 	}
 	return binary.LittleEndian.AppendUint64(encoded, xxh3.Hash(encoded))
 }

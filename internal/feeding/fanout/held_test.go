@@ -6,19 +6,19 @@ import (
 )
 
 func TestPositionsWithAFlippedBitCoverNothing(t *testing.T) {
-	held, wanted := HeldOf(Position{1, 5}, Position{2, 7}), HeldOf(Position{2, 7})
-	if !held.CoversAny(wanted) || held.CoversAny(HeldOf(Position{2, 8}, Position{3, 0})) {
+	held, wanted := HeldOf(Position{1, 5, 9}, Position{2, 7, 9}), HeldOf(Position{2, 7, 9})
+	if !held.hasAny(wanted) || held.hasAny(HeldOf(Position{2, 8, 9}, Position{1, 5, 8}, Position{3, 0, 9})) {
 		t.Fatal("sound positions cover the wrong ones")
 	}
 	for bit := range 8 * len(held) {
 		flipped := slices.Clone(held)
 		flipped[bit/8] ^= 1 << (bit % 8)
-		if flipped.CoversAny(wanted) || held.CoversAny(flipped) || Held(nil).With(flipped) != nil {
+		if flipped.hasAny(wanted) || held.hasAny(flipped) || Held(nil).With(flipped) != nil {
 			t.Errorf("bit %d goes unnoticed", bit)
 		}
 	}
 	for length := range len(held) {
-		if held[:length].CoversAny(held) {
+		if held[:length].hasAny(held) {
 			t.Errorf("the first %d bytes are taken for positions", length)
 		}
 	}
@@ -27,12 +27,12 @@ func TestPositionsWithAFlippedBitCoverNothing(t *testing.T) {
 func TestTheEpochLongestUnheardOfIsForgotten(t *testing.T) {
 	var held Held
 	for epoch := range Epoch(3 * mostHeld) {
-		held = held.With(HeldOf(Position{100, 1})).With(HeldOf(Position{epoch, 1}))
+		held = held.With(HeldOf(Position{100, 1, 9})).With(HeldOf(Position{epoch, 1, 9}))
 	}
 	if count := len(slices.Collect(held.All())); count != mostHeld {
 		t.Errorf("%d positions are kept", count)
 	}
-	if !held.CoversAny(HeldOf(Position{100, 1})) || held.CoversAny(HeldOf(Position{0, 1})) {
+	if !held.hasAny(HeldOf(Position{100, 1, 9})) || held.hasAny(HeldOf(Position{0, 1, 9})) {
 		t.Error("the wrong epoch was forgotten")
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 // Label is what goes with a block to its receiver.
 //
-// As a rule a block's names are those of the block before, each one index further, and they are all that its receiver gains.
+// As a rule a block's names are those of the block before, each moved on by its digest, and they are all that its receiver gains.
 // Such a block has only Follows. Whole labels would take a fifteenth of a narrow connection, if its blocks have twenty rows.
 type Label struct {
 	// Names is the block's; see Entry.
@@ -20,24 +20,25 @@ type Label struct {
 
 // Take moves a cursor past its next entry, and returns that entry's label.
 // lacksOnlyBlocks says that the receiver has been sent all of this copy's rows, but for the rest of the log.
-func (l *Log[B]) Take(c *Cursor, lacksOnlyBlocks bool) Label {
+// sent is the digest of the block that goes with the label, which may have only some of the entry's rows.
+func (l *Log[B]) Take(c *Cursor, lacksOnlyBlocks bool, sent Digest) Label {
 	entry, toldOfTheLast := l.At(c.Next), c.told == c.Next
 	c.Next++
 	if !lacksOnlyBlocks {
 		return Label{Names: entry.Names}
 	}
-	if c.told = c.Next; toldOfTheLast && entry.follows != 0 {
+	if c.told = c.Next; toldOfTheLast && entry.follows != 0 && sent == entry.Digest {
 		return Label{Follows: entry.follows}
 	}
 	return Label{Names: entry.Names, Held: entry.Held}
 }
 
-// Whole writes a label out, given the names of the block that came before it. If those do not fit, it has no positions.
-func (l Label) Whole(previous Held) Label {
+// Whole writes a label out, given its block's digest and the names of the block before. If those do not fit, it has no positions.
+func (l Label) Whole(previous Held, block Digest) Label {
 	if l.Follows == 0 {
 		return l
 	}
-	if names := previous.stepped(); names != nil && names.mark() == l.Follows {
+	if names := previous.after(block); names != nil && names.mark() == l.Follows {
 		return Label{Names: names, Held: names}
 	}
 	return Label{}
@@ -45,18 +46,18 @@ func (l Label) Whole(previous Held) Label {
 
 // shortLabel returns the Follows of an entry that needs no more, and otherwise zero.
 func shortLabel[B any](previous, entry *Entry[B]) uint32 {
-	names := previous.Names.stepped()
-	if names == nil || !bytes.Equal(names, entry.Names) || !entry.Held.coversAll(names) || !previous.Held.With(names).coversAll(entry.Held) {
+	names := previous.Names.after(entry.Digest)
+	if names == nil || !bytes.Equal(names, entry.Names) || !entry.Held.hasAll(names) || !previous.Held.With(names).hasAll(entry.Held) {
 		return 0
 	}
 	return names.mark()
 }
 
-// stepped returns each position one index further.
-func (h Held) stepped() Held {
+// after moves each position on by a change.
+func (h Held) after(change Digest) Held {
 	var b builder
 	for p := range h.All() {
-		b.add(Position{p.Epoch, p.Index + 1})
+		b.add(p.after(change))
 	}
 	return b.held()
 }

@@ -22,10 +22,13 @@ type Log[B any] struct {
 	// appended adds up all entries that there have been.
 	appended Size
 
-	// epoch is that of the next position, and last is the copy's present one.
+	// epoch is that of the next position, and last is the copy's present one. sum is last's, even if that is damaged.
 	epoch Epoch
 	last  Held
-	held  Held
+	sum   uint32
+	// held is the latest position of each epoch that the copy holds, and trails has the earlier ones too.
+	held   Held
+	trails trails
 }
 
 // Size measures some entries.
@@ -46,6 +49,8 @@ func (s Size) minus(other Size) Size {
 // Entry is one block in a log.
 type Entry[B any] struct {
 	Block B
+	// Digest is that of the block's rows.
+	Digest Digest
 	// Floor is the copy's frontier when the block arrived. A receiver that lacks the block can be promised no more.
 	Floor frontier.Floor
 	// Logged is when it arrived.
@@ -71,7 +76,7 @@ const entryMemory = 512
 func (l *Log[B]) Branch(seed uint64) {
 	l.epoch = nextEpoch(l.epoch, seed)
 	if l.last == nil {
-		l.step()
+		l.step(0)
 	}
 }
 
@@ -79,20 +84,22 @@ func nextEpoch(previous Epoch, seed uint64) Epoch {
 	return Epoch(xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, uint64(previous)), seed))
 }
 
-// step moves the copy's own position, if it has an epoch.
-func (l *Log[B]) step() (next Position) {
+// step moves the copy's own position by a change, if it has an epoch.
+func (l *Log[B]) step(change Digest) Position {
 	if l.epoch == 0 {
-		return next
+		return Position{}
 	}
+	next := Position{Sum: l.sum}.after(change)
+	next.Index = 0
 	for last := range l.last.All() {
 		next.Index = last.Index + 1
 	}
 	if next.Index == 0 {
-		l.epoch = nextEpoch(l.epoch, 0) // the last position may have been damaged, and its index must not be used again
+		l.epoch = nextEpoch(l.epoch, 0) // the indexes have run out, or the last was damaged, and they must rise within an epoch
 	}
 	next.Epoch = l.epoch
-	l.last = HeldOf(next)
-	l.held = l.held.With(l.last)
+	l.last, l.sum = HeldOf(next), next.Sum
+	l.Hold(l.last)
 	return next
 }
 
@@ -100,21 +107,38 @@ func (l *Log[B]) step() (next Position) {
 func (l *Log[B]) Held() Held { return l.held.With(l.last) }
 
 // Has reports whether the copy has no need of a block with these names.
-func (l *Log[B]) Has(names Held) bool { return l.held.CoversAny(names) }
+func (l *Log[B]) Has(names Held) bool {
+	for name := range names.All() {
+		// The index is compared too, so that the trail's one chance of a mistake matters only after a rollback.
+		if latest, found := l.held.in(name.Epoch); found && latest.Index >= name.Index && l.trails.has(name) {
+			return true
+		}
+	}
+	return false
+}
 
 // Hold notes that the copy has all that a sender had when that held some positions.
 // If a block has brought that about, call it just before the block's Append.
-func (l *Log[B]) Hold(theirs Held) { l.held = l.held.With(theirs) }
+func (l *Log[B]) Hold(theirs Held) {
+	l.held = l.held.With(theirs)
+	for p := range theirs.All() {
+		if l.trails == nil {
+			l.trails = trails{}
+		}
+		l.trails.add(p, l.held)
+	}
+}
 
 // Disown forgets the positions of other relays, so that the copy's next session compares.
 func (l *Log[B]) Disown() { l.held = l.last }
 
-// Append adds a block that the copy has just applied. The caller sets the entry's Block, Floor and Logged, and the Names with which it came.
+// Append adds a block that the copy has just applied. The caller sets the entry's Block, Digest, Floor and Logged, and the Names with which it came.
+// An entry of no rows leaves the position as it is, and has no names.
 func (l *Log[B]) Append(entry Entry[B], size Size) {
 	entry.resumesFrom, entry.earlier = l.last, l.appended
 	var names builder
-	if own := l.step(); own.Epoch != 0 {
-		names.add(own)
+	if size.Rows > 0 && l.epoch != 0 {
+		names.add(l.step(entry.Digest))
 	}
 	for name := range entry.Names.All() {
 		names.add(name)
@@ -129,18 +153,17 @@ func (l *Log[B]) Append(entry Entry[B], size Size) {
 
 // Gap notes that the copy has gained rows that are in no entry. No earlier position can be resumed from.
 // The cursors that exist go on, so their sessions must send those rows in another way.
-func (l *Log[B]) Gap() {
-	l.step()
+func (l *Log[B]) Gap(gained Digest) {
+	l.step(gained)
 	for i := len(l.entries) - 1; i >= 0 && l.entries[i].resumesFrom != nil; i-- {
 		l.entries[i].resumesFrom = nil
 	}
 }
 
-// Lose notes that the copy has lost rows, and so holds no position that it did. There may be no cursors.
+// Lose notes that the copy has lost rows, and so holds no position that it did. It has none of its own until Branch. There may be no cursors.
 func (l *Log[B]) Lose() {
 	l.TrimTo(l.End())
-	l.last, l.held = nil, nil
-	l.step()
+	l.epoch, l.last, l.held, l.trails = 0, nil, nil, nil
 }
 
 // First is the number of the oldest entry, and End the number that the next will have.

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -20,7 +22,7 @@ type bug string
 const (
 	noBug               bug = ""
 	noGap               bug = "rows that are in no block leave no gap"
-	noBranch            bug = "a new session begins no epoch"
+	blindNames          bug = "a name does not depend on the rows that led to it"
 	keepsEpoch          bug = "a restarted relay has the epoch of its last life"
 	keepsLostPositions  bug = "a copy that loses rows keeps its positions"
 	holdsWhileLacking   bug = "a receiver is given positions while it lacks other rows"
@@ -95,7 +97,7 @@ func (r *region) add(name string, relay bool) *node {
 }
 
 func (r *region) branch(n *node) {
-	if !n.relay || r.bug == noBranch && n.log.last != nil {
+	if !n.relay {
 		return
 	}
 	r.seeds++
@@ -110,8 +112,10 @@ func (r *region) branch(n *node) {
 // name notes what a relay's own position stands for.
 func (r *region) name(n *node) {
 	for own := range n.log.last.All() {
-		if _, known := r.named[own]; !known {
+		if earlier, known := r.named[own]; !known {
 			r.named[own] = maps.Clone(n.rows)
+		} else if !maps.Equal(earlier, n.rows) {
+			r.broken("%s gives %s the name that %s has had", n.name, n.rows, earlier)
 		}
 	}
 }
@@ -154,9 +158,9 @@ func (r *region) merge(n *node, arrived block, logged bool, names Held) {
 		return
 	}
 	if logged {
-		n.log.Append(Entry[block]{Block: block{fresh, arrived.from}, Floor: frontier.NewFloor(n.frontier), Names: names}, Size{Rows: len(fresh)})
+		n.log.Append(Entry[block]{Block: block{fresh, arrived.from}, Digest: r.digest(fresh), Floor: frontier.NewFloor(n.frontier), Names: names}, Size{Rows: len(fresh)})
 	} else if r.bug != noGap {
-		n.log.Gap()
+		n.log.Gap(r.digest(fresh))
 	}
 	r.name(n)
 	for _, s := range r.sessions {
@@ -164,6 +168,18 @@ func (r *region) merge(n *node, arrived block, logged bool, names Held) {
 			s.lack(fresh, n.frontier)
 		}
 	}
+}
+
+// digest hashes some rows, as a block's checksum does.
+func (r *region) digest(changed rows) Digest {
+	if r.bug == blindNames {
+		return 0
+	}
+	var sum Digest
+	for key, version := range changed {
+		sum += Digest(xxh3.HashSeed([]byte{byte(key)}, uint64(version)))
+	}
+	return sum
 }
 
 func (s *session) lack(missing rows, floor row.Version) {
@@ -186,7 +202,7 @@ func (r *region) subscribe(from, to *node) (resumed bool) {
 	s, theirs := &session{from: from, to: to, lacks: rows{}}, to.log.Held()
 	s.cursor, resumed = from.log.Resume(theirs)
 	if !resumed || r.bug == resumesAtTheEnd {
-		s.cursor = from.log.Join(theirs)
+		s.cursor = from.log.Join()
 	}
 	if resumed {
 		r.resumed++
@@ -219,7 +235,7 @@ func (r *region) sendBlock(s *session) bool {
 		return false
 	}
 	m := message{rows: log.At(s.cursor.Next).Block.rows, isBlock: true, offset: s.cursor.Next - s.cursor.Began}
-	m.label = log.Take(&s.cursor, len(s.lacks) == 0 || r.bug == holdsWhileLacking)
+	m.label = log.Take(&s.cursor, len(s.lacks) == 0 || r.bug == holdsWhileLacking, r.digest(m.rows))
 	if m.label.Held != nil && r.bug == holdsTheEnd {
 		m.label.Held = log.Held()
 	}
@@ -257,7 +273,7 @@ func (r *region) deliver(s *session, decodable bool) {
 	m, n := s.inFlight[0], s.to
 	s.inFlight = s.inFlight[1:]
 	if m.isBlock {
-		m.label = m.label.Whole(s.names)
+		m.label = m.label.Whole(s.names, r.digest(m.rows))
 		s.names = m.label.Names
 	}
 	switch {
@@ -337,14 +353,18 @@ func (r *region) lose(n *node, key int) {
 func (n *node) snapshot() *node {
 	copied := *n
 	copied.rows, copied.log.entries = maps.Clone(n.rows), slices.Clone(n.log.entries)
+	copied.log.trails = trails{}
+	for epoch, t := range n.log.trails {
+		copied.log.trails[epoch] = &trail{t.first, slices.Clone(t.sums)}
+	}
 	return &copied
 }
 
-// rollBack puts a node's memory back, which it does not notice. But its connections break, so it subscribes anew.
+// rollBack puts a node's memory back, which it does not notice. Until it next subscribes it goes on in the old
+// epoch, with whatever rows reach it: frames that were waiting in it, or those of a sender that was rolled back with it.
 func (r *region) rollBack(n *node, to *node) {
 	r.isolate(n)
 	*n = *to.snapshot()
-	r.branch(n)
 }
 
 // check holds a node to its frontier, and to each position that it claims.

@@ -49,7 +49,7 @@ func (r *Receiver) applyForwarded(context Context, forwarded *wire.Forwarded) er
 
 // labelOf returns the whole label of the next block.
 func (r *receipts) labelOf(forwarded *wire.Forwarded) fanout.Label {
-	return fanout.Label{Names: forwarded.Names, Held: forwarded.Held, Follows: forwarded.Follows}.Whole(r.names)
+	return fanout.Label{Names: forwarded.Names, Held: forwarded.Held, Follows: forwarded.Follows}.Whole(r.names, digestOf(forwarded.Rows))
 }
 
 // applyNewBlock applies a block, or notes that the run has failed.

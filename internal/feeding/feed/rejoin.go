@@ -29,11 +29,14 @@ func (p *Partition) AskToRejoin(request *wire.Subscribe) {
 	request.TakesForwarded, request.Held = true, p.log.Held()
 }
 
+// digestOf returns a hash of a block's table and rows, however they are coded.
+func digestOf(block *wire.Rows) fanout.Digest { return fanout.Digest(block.GetUpperSum()) }
+
 // noteGap must precede each use of the copy's own position.
 func (p *Partition) noteGap() {
 	if p.log.changed != p.Changed {
 		p.log.changed = p.Changed
-		p.log.Gap()
+		p.log.Gap(fanout.Digest(p.changeSum >> 32))
 	}
 }
 
@@ -46,9 +49,8 @@ func (s *Sender) rejoin(now time.Duration, request *wire.Subscribe) bool {
 	if !s.feed.eager || !request.TakesForwarded {
 		return false
 	}
-	s.theirs = request.Held
 	p.noteGap()
-	place, found := p.log.Resume(s.theirs)
+	place, found := p.log.Resume(request.Held)
 	if !found || row.Version(request.Frontier) < p.Rows.Horizon {
 		return false
 	}

@@ -212,3 +212,25 @@ func TestAHostThatCannotDecodeALongTailComparesNextTime(t *testing.T) {
 	}
 	r.host.drain()
 }
+
+// The two regions are one relay's two futures. Its machine is rolled back to a moment when a frame from each of two
+// senders was waiting in its memory, and it takes them in the other order. The host has seen half of the first future.
+func TestAHostMissesNoBlockWhenItsRelayIsRolledBackWithFramesWaiting(t *testing.T) {
+	snapshot := func() *pairedRegion {
+		r := newPairedRegion(t)
+		r.train(r.from, deltaRows, r.version+1, 0.1)
+		r.train(r.sibling, 2*deltaRows, r.version+1, 0.1)
+		r.imported.send()
+		r.back.send()
+		return r
+	}
+	lost, r := snapshot(), snapshot()
+	lost.imported.deliver()
+	lost.host.drain()
+	lost.host.close()
+
+	r.back.deliver()
+	r.imported.deliver()
+	r.host.close()
+	r.join(r.relay, lost.host.to).drain()
+}

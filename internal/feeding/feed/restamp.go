@@ -18,6 +18,7 @@ func (p *Partition) Restamp(version row.Version) {
 		table.Restamp(version)
 		p.Changed += table.Bytes()
 	}
+	p.changeSum += uint64(version) << 32
 	p.Rows.NoteOverride(version)
 	// A mark made since the loss says that nothing newer than what is left had been published, which is false.
 	p.Timeline.Clear()
