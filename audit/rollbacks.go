@@ -70,19 +70,21 @@ func (r *run) undo(whileStopped func()) (succeeded bool) {
 		command = append(command, "--force")
 	}
 	r.interruptRollback(command)
-	if !r.insist("P94", command...) {
-		return false
-	}
+	succeeded = r.insist("P94", command...)
 	r.finish(b, nil, errors.New("a rollback gives no versions"))
 	r.opened(b.Writer)
+	if !succeeded { // It may have restored any of the rows, and may go on doing so.
+		b.setRows(exported)
+		r.update(func(record *Record) { record.Batches = append(record.Batches, b) })
+		return false
+	}
 	r.readers.Go(func() { r.trainCarelessly(ctx, "restarted") })
 	whileStopped()
 	restored := r.awaitCensusFor(length + time.Minute) // A cold start beside a cut region may last as long as the faults.
 	for row := range restored {
 		restored[row].Version = 0
-		b.Rows = append(b.Rows, int32(row))
-		b.Hashes = append(b.Hashes, restored[row].Hash)
 	}
+	b.setRows(restored)
 	r.update(func(record *Record) {
 		record.Batches = append(record.Batches, b)
 		record.Pasts = append(record.Pasts, Past{b.Writer, at, restored})
@@ -91,6 +93,14 @@ func (r *run) undo(whileStopped func()) (succeeded bool) {
 	succeeded = r.insist("P94", "rollback", "--release", baseRelease, "--resume-writers")
 	time.Sleep(2 * second) // For the stopped writers to try again.
 	return succeeded
+}
+
+// setRows makes a batch a publish of every row's state.
+func (b *Batch) setRows(states []Seen) {
+	for row, state := range states {
+		b.Rows = append(b.Rows, int32(row))
+		b.Hashes = append(b.Hashes, state.Hash)
+	}
 }
 
 // rollbackWriter begins the name under which a rollback is in the record.

@@ -82,7 +82,7 @@ func (s *rollbackService) readPage(ctx context.Context, request *freshetv1.ReadH
 // ownSource reads this node's log of a group. A pin with no ID is none.
 func (s *rollbackService) ownSource(number int, pin undo.Pin) undo.Source {
 	if pin.ID != 0 {
-		s.origin.history.Pin(pin)
+		return s.origin.history.Pinned(number, pin)
 	}
 	return s.origin.history.Log(number).Read
 }

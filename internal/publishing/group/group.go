@@ -19,7 +19,7 @@ type group struct {
 	machine Machine
 	log     *slog.Logger
 
-	// busy says, in words, that the node is loading the group or quarantining it. It then only says so to those who ask.
+	// busy says, in words, that the node is loading the group, quarantining it or giving it up. It then only says so to those who ask.
 	busy   string
 	member *member
 	// lost says that the node once had a member, so the group must not be founded again.
@@ -209,8 +209,13 @@ func (g *group) vacate(why string) {
 		h.differs, h.contained = false, false
 		g.answers[node] = h
 	}
-	g.node.write(&wal.Write{Group: g.number, Bootstrap: toJSON(bootstrap{Membership: g.known})}, func(time.Duration, []wal.Entry) {})
-	g.onMachine(func(time.Duration) { g.machine.Drop() }, nil)
+	// Until the machine has synced, a crash must find the member and its log. So no other may take its place yet.
+	g.busy = "it is saving its history of the group"
+	g.onMachine(func(time.Duration) { g.machine.Sync() }, func(time.Duration) {
+		g.busy = ""
+		g.node.write(&wal.Write{Group: g.number, Bootstrap: toJSON(bootstrap{Membership: g.known})}, func(time.Duration, []wal.Entry) {})
+		g.onMachine(func(time.Duration) { g.machine.Drop() }, nil)
+	})
 }
 
 func (g *group) learn(r membership) {

@@ -129,6 +129,9 @@ type Machine interface {
 	Load(now time.Duration, r io.Reader) error
 	// Drop discards the state, until the next Reset or Load.
 	Drop()
+	// Sync makes durable what the machine has recorded beside its state, and could record again only by replaying the log.
+	// It is called before the member's log is let go in any other way than by saving an Image.
+	Sync()
 	// Apply takes a committed entry. Its results go to the proposer, and must be
 	// the same on every member.
 	Apply(now time.Duration, entry []byte) (uint64, error)

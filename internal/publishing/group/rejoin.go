@@ -184,7 +184,7 @@ func (g *group) reconsider(now time.Duration) {
 	default:
 		waiting = m.seekAdmission()
 	}
-	if g.member == nil {
+	if g.member == nil && g.busy == "" {
 		waiting = g.seekSeat()
 	}
 	if waiting == "" || g.waiting == "" {

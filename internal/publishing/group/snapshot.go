@@ -90,6 +90,7 @@ func (m *member) download(from string, offered uint64, own *excerpt, spareBytes 
 			return errors.New("the snapshot is not the one that was offered")
 		}
 		header.Member, header.CopiedFrom = m.id, from
+		m.machine.Sync()
 		diskErr = checkpoint.Write(m.node.options.Folder, name, name, func(w io.Writer) error {
 			if err := header.writeTo(w); err != nil {
 				return err

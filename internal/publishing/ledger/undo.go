@@ -17,6 +17,9 @@ var ErrNotUndoable = errors.New("choose another time, or import an export")
 // SetUndoLog has the ledger record the rows that it replaces. Call it before the ledger is used.
 func (l *Ledger) SetUndoLog(log *undo.Log) { l.undo = log }
 
+// Sync is part of group.Machine.
+func (l *Ledger) Sync() { l.undo.Sync() }
+
 // beginRecording comes before each version. endRecording follows before the lane does anything else.
 func (l *Ledger) beginRecording(version row.Version) {
 	l.endRecording()

@@ -2,6 +2,7 @@ package undo
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -72,6 +73,21 @@ func TestAPinOutlastsTheHistoryAndARestart(t *testing.T) {
 	restarted.Maintain(noon.Add(24*time.Hour), 0)
 	if names, _ := restarted.folder.List(); len(names) > 0 {
 		t.Errorf("after the rollback it keeps %v", names)
+	}
+}
+
+func TestWhatARollbackHasReadOutlastsALossOfPower(t *testing.T) {
+	f := open(t, disk.NewMemory())
+	f.record(0, 9)
+	source := f.Pinned(0, Pin{To: minute(3).Time().Unix(), ID: 1, Release: "base"})
+	if err := source.Each(f.query(minute(3)), func(Record) {}); err != nil {
+		t.Fatal(err)
+	}
+	for seed := range uint64(20) {
+		restarted := open(t, f.folder.Crash(rand.New(rand.NewPCG(seed, 1))))
+		if restarted.version = f.version; !restarted.reaches(t, 3) {
+			t.Fatalf("seed %d: it does not reach back to the pin", seed)
+		}
 	}
 }
 

@@ -218,8 +218,8 @@ func (l *Log) flush(whole bool) {
 	}
 }
 
-// Sync makes all that has been recorded durable, if the disk allows. It must come between the saving
-// of an image and its use as a checkpoint, since replay cannot record the changes that the image has already.
+// Sync makes all that has been recorded durable, if the disk allows. It must come before replay loses the means to
+// record it again: before an image or a snapshot becomes the checkpoint, and before a member is given up.
 func (l *Log) Sync() {
 	if l == nil {
 		return

@@ -42,6 +42,19 @@ func (s *Store) Pins() []Pin {
 	return nil
 }
 
+// Pinned returns a group's log as a source for a rollback. Whatever that has once found outlasts a loss of power too.
+func (s *Store) Pinned(group int, p Pin) Source {
+	s.Pin(p)
+	l := s.Log(group)
+	return func(query Query) (Page, error) {
+		page, err := l.Read(query)
+		l.files.mu.Lock()
+		defer l.files.mu.Unlock()
+		s.noteFailure(l.files.sync())
+		return page, err
+	}
+}
+
 // Pin keeps whatever a later Read finds. It is safe to repeat.
 func (s *Store) Pin(p Pin) {
 	s.pins.mu.Lock()

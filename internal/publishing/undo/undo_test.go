@@ -40,6 +40,12 @@ func minute(n int) row.Version { return PointAt(noon.Add(time.Duration(n)*time.M
 
 // train changes the row twice in each of some minutes.
 func (f *fixture) train(first, last int) {
+	f.record(first, last)
+	f.Log(0).Sync()
+}
+
+// record is train with no sync.
+func (f *fixture) record(first, last int) {
 	log := f.Log(0)
 	for n := first; n <= last; n++ {
 		for _, version := range []row.Version{minute(n), minute(n) + 1} {
@@ -51,7 +57,6 @@ func (f *fixture) train(first, last int) {
 			f.version = version
 		}
 	}
-	log.Sync()
 }
 
 func (f *fixture) query(point row.Version) Query {
