@@ -29,7 +29,7 @@ A receiver that has all that its sender had inherits the positions that the send
 ## What we got wrong on the way
 
 - We first gave each life of a relay one epoch. A machine whose memory is rolled back then gives new blocks the names of its lost future. So each subscription begins an epoch, with the time in its seed.
-  What is left: frames that were already in the machine's memory are applied again under the old names. With two senders their order might differ from the first time.
+  That was not enough: frames that were already in the machine's memory were applied again under the old names. [A name now depends on what was logged](bugs/910-two-futures-of-a-relay.md).
 - A host's own count of blocks cannot carry its position forward, since a run may begin while rows are still missing. The sender puts the positions on each block instead, once it has nothing else to send.
 - We first sent all of them with every block, which is up to 190 bytes. The simulation's blocks have twenty rows, and a host with a third of its network to spare was left too little for its layers: it refused for 5.5 s of 48.
   With only the block's own name, 26 bytes, it refused for 0.8 s. Now a usual block takes 3 bytes, which say that its names follow the last block's.

@@ -16,7 +16,7 @@ A block of which a row was skipped also replays from a relay's folder, as plain 
 
 ## What did not hold
 
-**`together` failed on seed 89003,** and was not run again. Its record shows no lost row and no wrong answer. But a rollback could not finish, and that is a defect, which is not fixed.
+**`together` failed on seed 89003,** and was not run again. Its record shows no lost row and no wrong answer. But a rollback could not finish, and that was a defect, which is [now fixed](bugs/911-history-of-a-group-that-was-left.md).
 Three origin nodes lost power within 10 s, around the start of a rollback to 00:02:00. It restored five groups, and then [failed and said so](../docs/rollback.md#history), since only one node had kept group 1's changes from 00:02:08 on.
 Each later try asked for `--trust-one-copy`, which the audit does not give. So the writers stayed stopped, and both `hang` breaches are real.
 
@@ -51,7 +51,7 @@ No commit since `ef9f990e` caused it. Package `undo`, and what calls its `Sync`,
 Rarer checkpoints need over 64 MiB of rows on a node, and these had a few. On a large node they do leave more history unsynced when it leaves a group.
 The one-pass commit changes how a row is recorded and not when that is synced, and every restored value was right. No node logged that it was slow, and group 1 had one leader throughout, so shedding had no part.
 
-Three changes would mend it, and none is made:
+Three changes would mend it, and all have since been made:
 
 - Sync a group's undo log when a node gives up its member, and before a snapshot replaces its rows. That must be durable before the Raft log is let go. Test it by moving a seat, cutting the old node's power, and reading its history.
 - Sync a log when a rollback first pins it, so that the copies which it has counted outlast a loss of power.
