@@ -40,9 +40,35 @@ A mask is hashed when it is first trusted, so that a later write through `.data`
 - **Only trace new shapes.** An `lru_cache` evicts, and a call with known shapes then makes the mask again, unseen.
 - **Trace new shapes for every model.** Jagged inputs have thousands of shapes, and most models cache nothing.
 
+**A mask whose length comes from values.** If a traced call takes a whole number out of an input, and then makes a mask that it leaves outside the model, equal shapes say nothing of what a call will make. All calls of that model are traced from then on, and the log says why. Such a model used to be refused after its first refresh.
+
+## Numbers
+
+No trace sees a Python number being read, so a cache of numbers is judged where it is written. **If a traced call takes numbers from weights and from no input, the floats that it then leaves where the model's code reads them back belong to those weights.** After a refresh every call raises while any of them is still there. [kept_numbers.py](../python/src/freshet/torch/kept_numbers.py) has it.
+
+The rule never compares values, so `math.exp(weight.item())` and a model that scores in NumPy are refused too. Three things keep sound programs working.
+
+- **A log is not read back.** A variable whose every use is a statement such as `LOG.append(x)` or `STATS[key] = x` is left out, by its bytecode.
+- **A setting that the program changes** is not written during the call.
+- **A cache in `self`, or under `functools.cache` with the model as its key,** ends with its copy of the model.
+
+`item` reaches an operator, but `tolist` and `numpy` do not. A profile function hears those, in traced calls of code that names them. Under another profiler they are not heard.
+
+| option, reasoned about | why not |
+|---|---|
+| Refuse every `item()` on a result of weights | Most models do that with their scores or a learned scale. |
+| Refuse any float outside the model that has changed | Logs, timers and settings change. |
+| Compare the numbers that enter PyTorch with those that left it | Any arithmetic in Python hides the link, and so does scoring in NumPy. |
+| Give out floats of a subclass that remembers | `math.exp` and `np.array` drop the subclass. |
+| Undo what calls have left, at each refresh | It would give right answers for caches and masks, but would empty logs and recurrent states without a word. |
+| Call twice, once on the old state, and compare | It repeats side effects, and misses a rare branch. |
+| A `TorchFunctionMode` to hear `tolist` | Under one, a transformer layer leaves its fused path, and its last bits change. |
+
 ## What remains
 
-- Python numbers and NumPy copies. Refusing `item()` on results of weights would refuse most sound models. This is a known issue.
+- **Numbers that leave the process.** Nothing can refuse these. One model writes its weights' norm to a metrics server, and reads a scale from a settings server. Another has the same code, but its server gives the first number back as the scale. The process sees the same calls and bytes in both, and the first must work.
+- **Numbers that come from an input too,** such as scores by user. A window of recent scores that a monitor reads is taken, kept and read back in the same way. The two differ only in whether the number reaches the answer through Python's own arithmetic, which the interpreter does not record. Refusing both is possible, and would break programs that follow the manual. So this is a choice.
+- **Numbers that only an untraced call has left.** They look like a setting that the program has changed. Tracing every call would tell them apart, at 1.4 to 11 times the cost. This is a choice too.
 - By reading, and without a test: the search does not follow variables of PyTorch's or Python's own modules, or the code of objects nested in arguments. A cache there is seen only when a traced call reads it.
 - A tensor that an untraced call writes in place inside its arguments passes for the caller's state.
 
@@ -53,4 +79,5 @@ A second model checked that row of "What nothing records", and it stands. A mirr
 ## Tests
 
 `test_a_cache_outside_the_model_raises_however_it_was_made`, `test_a_cache_that_the_first_call_after_a_refresh_does_not_read_raises`, `test_constants_inputs_and_fixed_tensors_outside_the_model_are_served`.
+`test_kept_numbers.py` has those for numbers.
 `test_code_that_uses_a_weight_up_is_traced_only_once` went with its design. Two tests that count traced calls now expect one for each refresh, and `test_a_ranker_follows_its_trainer` makes a second call so that one is compiled.

@@ -37,7 +37,27 @@ The first rule took `load_state_dict` at its word, and a hash that differed from
 |---|---|
 | Accept only `load_state_dict` | It is the simplest rule, and would close the last two cases below. It refuses every restart by `copy_`, which is also how a vocabulary is grown. |
 | Hash the leading rows, or their signs, so that a resize does not matter | Leading rows may never be trained, and signs hardly change, so sound checkpoints would be refused. |
-| A run's id in the `_metadata` of a `state_dict` | It would tell two runs of one seed apart, but only for `torch.save`, and only for checkpoints that were saved under a mirror. Not built. |
+| A run's id in the `_metadata` of a `state_dict` | It would tell two runs of one seed apart, but only for `torch.save`, and only for checkpoints that were saved under a mirror. It was [built later](#a-checkpoint-names-its-run). |
+
+## A checkpoint names its run
+
+A [check of the argument below](a-check-of-the-last-arguments.md) found that its first row lacked evidence only because Freshet wrote none. So each module's entry in a `state_dict`'s `_metadata` now has `freshet_run`, a random number of 32 bits. `torch.save` keeps that attribute, `weights_only` loads it, and `load_state_dict` hands it back. [runs.py](../python/src/freshet/torch/runs.py) has it.
+
+**The rule.** A table that would change is refused if its checkpoint names a run, the origin has runs for that table, and none is the same. All earlier checks still apply. A mirror that is accepted adds its run to the table's, and `other_run="replace"` forgets the others. So does an import, and a rollback to before the last addition.
+
+These designs were reasoned about, and each would have refused a restart that must work.
+
+| option | the restart that it refuses |
+|---|---|
+| The origin keeps one id | Replicas that all attach at once each draw one, and the last to arrive is not the one that saves. The origin keeps the last 64. |
+| A new id at each first attach, so that runs forked from one checkpoint differ | One model is mirrored to two clusters, and has room for one id. |
+| No id is inherited without a mirror | A daily job loads, trains, saves, and only then attaches. |
+| Every model draws an id when it is first saved | `torch.distributed.checkpoint` reads into a new model's own `state_dict`, and so would bring that id back. Only a model that has had a step draws one, and a module's own id proves nothing when it is loaded. |
+| Every trained model does | Rank 0 saves while another rank has the mirror, or a moving average is mirrored and is later loaded from its model. So none draws in a distributed job, in a child process, or after a step beside an open mirror. |
+
+**What it does not cover.** Safetensors files, a `state_dict` that was rebuilt as a plain dict, `torch.distributed.checkpoint` and `DistributedModelParallel` all drop the metadata. Those checkpoints name no run, and the first row below holds for them. Two runs that began from one named checkpoint have one id.
+
+**What it costs.** Two checkpoints of equal weights are no longer equal byte for byte. A run that first attached from a copy without the metadata is refused the original, which has another id.
 
 ## What no evidence is left of
 
@@ -50,7 +70,7 @@ The origin has the live weights W, and a hash of the first ones. The trainer has
 | The run saved C after one step, and the trainer has read it by `copy_`. | The trainer has drawn its seed's weights, and made that step by hand, in compiled code, or before it imported `freshet.torch`. |
 | The run began with random weights F, and C is a checkpoint that was read by `copy_`. | F was a checkpoint that was read by `copy_`, and C is the seed from which F was trained. |
 
-The first two hold for any checkpoint that has only tensors. The last two hold while `copy_` is a supported way to load. The first and the last have expected failures.
+The first two hold for any checkpoint that names no run. The last two hold while `copy_` is a supported way to load. The first and the last have expected failures.
 
 **What it costs.** A checkpoint so old that it no longer resembles the live weights is refused, and needs `other_run="replace"`. So is a restart from the very weights with which the run first attached, unless it loaded them then too.
 

@@ -726,3 +726,19 @@ def test_a_mask_in_a_variable_whose_length_comes_from_the_values_of_an_input_is_
         trained = publish(Scoring())
         ranker.refresh()
         assert torch.equal(ranker(score, torch.tensor(4)), trained(score, 4))
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="nothing shows what an untraced call has made a tensor from")
+def test_a_mask_that_only_an_untraced_call_has_made_is_served(reader, publish):
+    def score(model, length):
+        return in_a_dict(X[0, :length]) @ model.layer(X[0, :length]) if length else None
+
+    MASKS.clear()
+    publish(Scoring())
+    ranker = ranker_of(reader, Scoring())
+    with torch.no_grad():
+        for length in torch.tensor([0, 4]):
+            ranker(score, length)
+        trained = publish(Scoring())
+        ranker.refresh()
+        assert torch.equal(ranker(score, torch.tensor(4)), trained(score, 4))

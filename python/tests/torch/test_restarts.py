@@ -371,3 +371,12 @@ def test_a_model_whose_copy_is_mirrored_may_be_loaded_into_that_copy(publisher):
         served.load_unheard(trained.state_dict())
         trained.train_for(5)
     restarted_from(publisher, trained.state_dict()).run()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the live run could have saved the same bytes")
+def test_a_checkpoint_of_another_run_is_refused_though_it_names_no_run(publisher):
+    other = Trainer(publisher, 1).run(10, other_run="replace")
+    live = Trainer(publisher, 1)
+    torch.manual_seed(5)
+    live.run(20, other_run="replace")
+    restarted_from(publisher, dict(other)).expect_refusal()
