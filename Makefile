@@ -22,9 +22,9 @@ NEEDS_deploy = build bin/helm bin/weed $(CONTROL_PLANE)
 NEEDS_browser = chromium
 NEEDS_safetensors = .venv/.test
 NEEDS_python = build .venv/.test .venv/.oldest
-NEEDS_torch = build .venv/.torch
+NEEDS_torch = build libfreshet .venv/.torch
 
-.PHONY: help build dist test mutants audit verify generate format pin
+.PHONY: help build libfreshet dist test mutants audit verify generate format pin
 .PHONY: test-go test-alerts test-safetensors test-browser test-deploy test-python test-torch system-packages chromium
 .PHONY: verify-format verify-lint verify-modules verify-generated verify-platforms verify-python verify-torch
 
@@ -34,7 +34,10 @@ help: ## List the targets
 build: ## Build the commands into bin/
 	CGO_ENABLED=0 go build -ldflags '-X github.com/larkfeed/freshet/internal/machine/software.version=$(VERSION)' -o bin/ ./cmd/...
 
-dist: .venv/bin/uv bin/helm ## Build the archives, container images, chart and wheel into out/dist, with checksums
+libfreshet: | system-packages ## Build the C library for this machine into out/libfreshet
+	libfreshet/build out/libfreshet
+
+dist: .venv/bin/uv bin/helm libfreshet ## Build the archives, C library, container images, chart and wheel into out/dist, with checksums
 	tools/dist $(PLATFORMS)
 
 test: $(foreach suite,$(SUITES),$(NEEDS_$(suite))) ## Run the tests. WITH='browser deploy torch' adds those suites; SUITES=, LANE= and RUN= pick some

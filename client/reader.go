@@ -148,6 +148,15 @@ func (r *Reader) SetHedge(after time.Duration) {
 // Tables lists the cluster's tables.
 func (r *Reader) Tables() []Table { return slices.Clone(r.routes.Load().tables) }
 
+// Table describes the table that a lookup of this name would read.
+func (r *Reader) Table(name string) (Table, error) {
+	table, err := r.findTable(r.routes.Load(), name)
+	if err != nil {
+		r.doubtRoutes()
+	}
+	return table, err
+}
+
 // Lookup returns the rows with the given ids, which may repeat.
 //
 // If some rows could not be had from any host, it returns the rest together

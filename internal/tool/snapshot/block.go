@@ -12,6 +12,7 @@ import (
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/model/tower"
 	"github.com/larkfeed/freshet/internal/model/weight"
 	"github.com/larkfeed/freshet/internal/tool/safetensors"
 )
@@ -34,7 +35,7 @@ type block struct {
 	// state is all that module's tensors, whatever their types.
 	state []moduleTensor
 	// givenLayout is the layout that the operator has given a layer 0, if any.
-	givenLayout []moduleLayout
+	givenLayout []tower.Layout
 
 	// These are worked out by fit. width is a row's bytes in format.
 	format      client.Format

@@ -40,7 +40,7 @@ func exportOf(t *testing.T, rows int, tables ...client.Table) (path string) {
 
 // An import of a whole snapshot deletes the other rows of each table that it covers.
 func TestASnapshotCoversTheTablesThatItsRowsGoTo(t *testing.T) {
-	oldItems, oldTower := items, tower
+	oldItems, oldTower := items, towerTable
 	oldItems.Name, oldTower.Name = "old_items", "old_tower"
 	renames := map[string]string{"items.weight": "old_items.weight", "items.ids": "old_items.ids", "tower.7": "old_tower.7"}
 	for name, c := range map[string]struct {
@@ -48,12 +48,12 @@ func TestASnapshotCoversTheTablesThatItsRowsGoTo(t *testing.T) {
 		renames map[string]string
 		covered []client.Table
 	}{
-		"as exported": {1, nil, []client.Table{items, tower}},
-		"empty":       {0, nil, []client.Table{items, tower}},
+		"as exported": {1, nil, []client.Table{items, towerTable}},
+		"empty":       {0, nil, []client.Table{items, towerTable}},
 		"renamed":     {1, renames, []client.Table{oldItems, oldTower}},
 	} {
-		job := Import{Paths: []string{exportOf(t, c.rows, items, tower)}, Renames: c.renames}
-		files, err := job.survey([]client.Table{items, tower, oldItems, oldTower})
+		job := Import{Paths: []string{exportOf(t, c.rows, items, towerTable)}, Renames: c.renames}
+		files, err := job.survey([]client.Table{items, towerTable, oldItems, oldTower})
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
@@ -80,12 +80,12 @@ func TestAnEmbeddingWithATableIsNoPartOfTheModuleAroundIt(t *testing.T) {
 	nested := client.Table{Name: "tower.users", Format: client.FP32, Dimension: 2}
 	for _, chosen := range [][]string{nil, {"tower"}} {
 		job := Import{Paths: []string{stateDict(t, "tower.0.weight", "tower.users.weight")}, Tables: chosen}
-		files, err := job.survey([]client.Table{tower, nested})
+		files, err := job.survey([]client.Table{towerTable, nested})
 		if err != nil {
 			t.Fatal(err)
 		}
 		for _, b := range files.sources[0].blocks {
-			if b.table == tower && len(b.module) != 1 {
+			if b.table == towerTable && len(b.module) != 1 {
 				t.Errorf("with --table %v the layer is made of %v", chosen, b.module)
 			}
 		}
@@ -112,7 +112,7 @@ func TestRenamesThatWouldPutRowsInTheWrongPlaceAreRefused(t *testing.T) {
 }
 
 func TestALayerThatIsRenamedAloneIsNotDeletedFromItsTable(t *testing.T) {
-	oldTower, path := client.Table{Name: "old_tower", Format: tower.Format}, t.TempDir()
+	oldTower, path := client.Table{Name: "old_tower", Format: towerTable.Format}, t.TempDir()
 	piece := Piece{File: pieceName("tower", 0, 0), Table: "tower", Rows: 2}
 	layers := []*freshetv1.ListResponse{
 		{Ids: []uint64{7}, Versions: []uint64{1}, Values: make([]byte, 2)}, {Ids: []uint64{8}, Versions: []uint64{1}, Values: make([]byte, 2)},
@@ -120,13 +120,13 @@ func TestALayerThatIsRenamedAloneIsNotDeletedFromItsTable(t *testing.T) {
 	folder, err := disk.OS(path)
 	if err == nil {
 		manifest := Manifest{Layout: layout, Partitions: 1, Tables: []string{"tower"}, Pieces: []Piece{piece}}
-		err = errors.Join(manifest.write(folder), disk.Replace(folder, piece.File, func(w io.Writer) error { return (Export{}).writePiece(w, tower, piece, layers) }))
+		err = errors.Join(manifest.write(folder), disk.Replace(folder, piece.File, func(w io.Writer) error { return (Export{}).writePiece(w, towerTable, piece, layers) }))
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
 	job := Import{Paths: []string{path}, Renames: map[string]string{"tower.7": "old_tower.7"}}
-	if _, err := job.survey([]client.Table{tower, oldTower}); err == nil || !strings.Contains(err.Error(), "would be deleted") {
+	if _, err := job.survey([]client.Table{towerTable, oldTower}); err == nil || !strings.Contains(err.Error(), "would be deleted") {
 		t.Errorf("want a refusal: %v", err)
 	}
 }
@@ -135,10 +135,10 @@ func TestOneTableOfASnapshotCanBeRestoredBesideTheLiveOnes(t *testing.T) {
 	oldItems := items
 	oldItems.Name = "old_items"
 	job := Import{
-		Paths: []string{exportOf(t, 1, items, tower)}, Tables: []string{"old_items"},
+		Paths: []string{exportOf(t, 1, items, towerTable)}, Tables: []string{"old_items"},
 		Renames: map[string]string{"items.weight": "old_items.weight", "items.ids": "old_items.ids"},
 	}
-	if files, err := job.survey([]client.Table{items, tower, oldItems}); err != nil || !slices.Equal(files.tables, []client.Table{oldItems}) {
+	if files, err := job.survey([]client.Table{items, towerTable, oldItems}); err != nil || !slices.Equal(files.tables, []client.Table{oldItems}) {
 		t.Errorf("it covers %v: %v", files, err)
 	}
 }
@@ -147,8 +147,8 @@ func TestATableNamedLikeAnExportedTensorDoesNotTakeIt(t *testing.T) {
 	for _, name := range []string{"tower.7", "items.ids", "items.weight"} {
 		lookalike := items
 		lookalike.Name = name
-		files, err := Import{Paths: []string{exportOf(t, 1, items, tower)}}.survey([]client.Table{items, tower, lookalike})
-		if err != nil || !slices.Equal(files.tables, []client.Table{items, tower}) {
+		files, err := Import{Paths: []string{exportOf(t, 1, items, towerTable)}}.survey([]client.Table{items, towerTable, lookalike})
+		if err != nil || !slices.Equal(files.tables, []client.Table{items, towerTable}) {
 			t.Errorf("beside a table %s the snapshot covers %v: %v", name, files, err)
 		}
 	}
@@ -158,10 +158,10 @@ func TestATableNamedLikeAnExportedTensorDoesNotTakeIt(t *testing.T) {
 func TestADroppedTableDoesNotStopARollback(t *testing.T) {
 	dropped := items
 	dropped.Retired = true
-	if files, err := (Import{Paths: []string{exportOf(t, 0, dropped, tower)}}).survey([]client.Table{dropped, tower}); err != nil || !slices.Equal(files.tables, []client.Table{tower}) {
+	if files, err := (Import{Paths: []string{exportOf(t, 0, dropped, towerTable)}}).survey([]client.Table{dropped, towerTable}); err != nil || !slices.Equal(files.tables, []client.Table{towerTable}) {
 		t.Errorf("the snapshot covers %v: %v", files, err)
 	}
-	if _, err := (Import{Paths: []string{exportOf(t, 1, dropped, tower)}}).survey([]client.Table{dropped, tower}); err == nil {
+	if _, err := (Import{Paths: []string{exportOf(t, 1, dropped, towerTable)}}).survey([]client.Table{dropped, towerTable}); err == nil {
 		t.Error("rows of a retired table were passed over in silence")
 	}
 }

@@ -16,6 +16,8 @@ import (
 	"unicode/utf16"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/model/tower"
 	"github.com/larkfeed/freshet/internal/tool/safetensors"
 )
 
@@ -94,7 +96,7 @@ func checkedRows(t *testing.T, job Import, tables []client.Table) (map[string][]
 		}
 		layouts, err := rows.layouts()
 		if layouts != nil {
-			weights[rows.table.Name+" layout"] = client.Decode(nil, client.FP32, encodeLayouts(client.FP32, layouts))
+			weights[rows.table.Name+" layout"] = client.Decode(nil, client.FP32, tower.EncodeLayouts(row.FP32, layouts))
 		}
 		return err
 	})

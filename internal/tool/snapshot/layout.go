@@ -2,107 +2,59 @@ package snapshot
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/model/tower"
 	"github.com/larkfeed/freshet/internal/model/weight"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
 )
 
-// Two rows of a dense table list the layouts of the modules that its layer 0 has held.
-//
-// Invariant: the list only grows, and has one layout for each number of weights. Deleting the row layoutID empties it.
-//
-// Python's freshet/torch/layout.py keeps the same rows, with the same digests.
-const (
-	// layoutID has the layout of layer 0, alone. An earlier Freshet's load_dense checks nothing
-	// unless this row is for as many weights, so it is brought up to date before each layer 0.
-	layoutID = 1<<63 - 1
-	// historyID has all the layouts, once there have been several. A layout is in it before it leaves layoutID.
-	historyID = 1<<63 - 1<<32
-	// layoutsWriter is the only writer that adds to a list. Each change opens it before it reads the list,
-	// which fences any other change that began with an older list.
-	layoutsWriter = "freshet-layouts"
-	// layoutBits is the weights that a layout takes in the row. They are 0 or 1, so that any format holds them.
-	layoutBits = 128
-)
-
-// moduleLayout is a number of weights and then a digest, both big-endian.
-type moduleLayout [layoutBits / 8]byte
-
-func (l moduleLayout) size() uint64 { return binary.BigEndian.Uint64(l[:]) }
-
-// decodeLayouts returns none for a row that is no list.
-func decodeLayouts(format client.Format, value []byte) []moduleLayout {
-	if len(value) == 0 {
-		return nil
-	}
-	bits := client.Decode(nil, format, value)
-	if len(bits)%layoutBits != 0 {
-		return nil
-	}
-	list := make([]moduleLayout, len(bits)/layoutBits)
-	for i, bit := range bits {
-		if bit > 0.5 {
-			list[i/layoutBits][i%layoutBits/8] |= 0x80 >> (i % 8)
-		}
-	}
-	return list
-}
-
-func encodeLayouts(format client.Format, list []moduleLayout) []byte {
-	bits := make([]float32, layoutBits*len(list))
-	for i := range bits {
-		bits[i] = float32(list[i/layoutBits][i%layoutBits/8] >> (7 - i%8) & 1)
-	}
-	return client.Encode(nil, format, bits)
-}
+// layoutsWriter is the only writer that adds to a table's list of layouts, which package tower describes.
+// Each change opens it before it reads the list, which fences any other change that began with an older list.
+const layoutsWriter = "freshet-layouts"
 
 // addLayouts appends those that a list lacks.
-func addLayouts(list, more []moduleLayout) ([]moduleLayout, error) {
+func addLayouts(list, more []tower.Layout) ([]tower.Layout, error) {
 	for _, l := range more {
-		switch at := indexOfSize(list, l.size()); {
+		switch at := indexOfSize(list, l.Size()); {
 		case at < 0:
 			list = append(list, l)
 		case list[at] != l:
 			return nil, fmt.Errorf("it has held %d weights of a module with other names, shapes, ties or integer buffers, and a ranker could load one as the other: "+
-				"import this module into a new table. Or, if no ranker loads from the table, delete its rows 0 and %d", l.size(), uint64(layoutID))
+				"import this module into a new table. Or, if no ranker loads from the table, delete its rows 0 and %d", l.Size(), uint64(tower.LayoutID))
 		}
 	}
 	return list, nil
 }
 
 // layoutList is the two rows as the origin has them.
-type layoutList struct{ current, history []moduleLayout }
+type layoutList struct{ current, history []tower.Layout }
 
 // readLayouts reads them in the opposite order to that in which they are written.
 func readLayouts(ctx context.Context, origin *client.Origin, table client.Table) (layoutList, error) {
-	current, err := readLayer(ctx, origin, table, layoutID)
+	current, err := readLayer(ctx, origin, table, tower.LayoutID)
 	if err != nil {
 		return layoutList{}, err
 	}
-	history, err := readLayer(ctx, origin, table, historyID)
-	return layoutList{decodeLayouts(table.Format, current), decodeLayouts(table.Format, history)}, err
+	history, err := readLayer(ctx, origin, table, tower.HistoryID)
+	return layoutList{tower.DecodeLayouts(row.Format(table.Format), current), tower.DecodeLayouts(row.Format(table.Format), history)}, err
 }
 
 // all joins the rows. If they disagree, an earlier version of Freshet has written the current one since.
-func (list layoutList) all() []moduleLayout {
+func (list layoutList) all() []tower.Layout {
 	if len(list.current) == 0 {
 		return nil
 	}
 	all := slices.Clone(list.history)
 	for _, l := range list.current {
-		if at := indexOfSize(all, l.size()); at >= 0 {
+		if at := indexOfSize(all, l.Size()); at >= 0 {
 			all[at] = l
 		} else {
 			all = append(all, l)
@@ -112,15 +64,15 @@ func (list layoutList) all() []moduleLayout {
 }
 
 // toHold returns the writes after which the list is all these layouts, and the current one can be replaced.
-func (list layoutList) toHold(table client.Table, all []moduleLayout) (writes []client.Batch) {
+func (list layoutList) toHold(table client.Table, all []tower.Layout) (writes []client.Batch) {
 	if len(all) == 0 {
 		return nil
 	}
 	if (len(all) > 1 || len(list.history) > 0) && !slices.Equal(list.history, all) {
-		writes = append(writes, exactLayer(table, historyID, encodeLayouts(table.Format, all)))
+		writes = append(writes, exactLayer(table, tower.HistoryID, tower.EncodeLayouts(row.Format(table.Format), all)))
 	}
 	if len(list.current) == 0 {
-		writes = append(writes, exactLayer(table, layoutID, encodeLayouts(table.Format, all[:1])))
+		writes = append(writes, exactLayer(table, tower.LayoutID, tower.EncodeLayouts(row.Format(table.Format), all[:1])))
 	}
 	return writes
 }
@@ -132,11 +84,11 @@ func (list layoutList) toDescribe(table client.Table, value []byte) []client.Bat
 	if at < 0 || slices.Equal(list.current, all[at:at+1]) {
 		return nil
 	}
-	return []client.Batch{exactLayer(table, layoutID, encodeLayouts(table.Format, all[at:at+1]))}
+	return []client.Batch{exactLayer(table, tower.LayoutID, tower.EncodeLayouts(row.Format(table.Format), all[at:at+1]))}
 }
 
-func indexOfSize(list []moduleLayout, size uint64) int {
-	return slices.IndexFunc(list, func(l moduleLayout) bool { return l.size() == size })
+func indexOfSize(list []tower.Layout, size uint64) int {
+	return slices.IndexFunc(list, func(l tower.Layout) bool { return l.Size() == size })
 }
 
 // exactLayer returns a layout or a tag. These few bytes go in the room that was granted for their weights.
@@ -146,7 +98,7 @@ func exactLayer(table client.Table, id uint64, value []byte) client.Batch {
 
 // listLayouts adds the files' layouts to their tables' lists. It comes before any weights are published.
 func (m *importer) listLayouts(ctx context.Context, files *contents) error {
-	wanted := map[client.Table][]moduleLayout{}
+	wanted := map[client.Table][]tower.Layout{}
 	for _, s := range files.sources {
 		for _, b := range s.blocks {
 			layouts, err := b.layouts()
@@ -194,7 +146,7 @@ func publishInOrder(ctx context.Context, publisher *client.Publisher, rows []cli
 }
 
 // longerLists returns the origin's lists that lack some wanted layouts, with those added.
-func (m *importer) longerLists(ctx context.Context, wanted map[client.Table][]moduleLayout) (lists []client.Batch, _ error) {
+func (m *importer) longerLists(ctx context.Context, wanted map[client.Table][]tower.Layout) (lists []client.Batch, _ error) {
 	for table, ours := range wanted {
 		if len(ours) == 0 {
 			continue
@@ -266,7 +218,7 @@ func (m *importer) describeSalvaged(ctx context.Context, files *contents) error 
 
 // hasModule reports whether a salvage shows that a table has held a module. One that is partial may have only some of these rows.
 func (c *contents) hasModule(table client.Table) bool {
-	return table.Dimension == 0 && slices.ContainsFunc([]uint64{layoutID, historyID, tagsID(table, len(c.salvage.Partitions))}, func(id uint64) bool {
+	return table.Dimension == 0 && slices.ContainsFunc([]uint64{tower.LayoutID, tower.HistoryID, tagsID(table, len(c.salvage.Partitions))}, func(id uint64) bool {
 		return c.layer(table, id) != nil
 	})
 }
@@ -284,7 +236,7 @@ func (c *contents) layer(table client.Table, id uint64) *block {
 }
 
 // missingDescription returns the writes that give the origin's layer 0 its layout, and its tag if that is among saved.
-func (m *importer) missingDescription(ctx context.Context, table client.Table, saved []tag) ([]client.Batch, error) {
+func (m *importer) missingDescription(ctx context.Context, table client.Table, saved []tower.Tag) ([]client.Batch, error) {
 	value, err := readLayer(ctx, m.Origin, table, 0)
 	if err != nil || value == nil {
 		return nil, err
@@ -295,8 +247,8 @@ func (m *importer) missingDescription(ctx context.Context, table client.Table, s
 	}
 	writes := append(live.toHold(table, live.all()), live.toDescribe(table, value)...)
 	for _, l := range live.all() {
-		if ours := tagOf(l, value); slices.Contains(saved, ours) {
-			tagging, err := m.toTag(ctx, table, ours, slices.Contains(saved, ours.inEval()))
+		if ours := tower.TagOf(l, value); slices.Contains(saved, ours) {
+			tagging, err := m.toTag(ctx, table, ours, slices.Contains(saved, ours.InEval()))
 			return append(writes, tagging...), err
 		}
 	}
@@ -304,87 +256,30 @@ func (m *importer) missingDescription(ctx context.Context, table client.Table, s
 }
 
 // layouts returns that of a module or of tagged weights that were exported, or those of a list that was.
-func (b *block) layouts() ([]moduleLayout, error) {
+func (b *block) layouts() ([]tower.Layout, error) {
 	if b.givenLayout != nil {
 		return b.givenLayout, nil
 	}
-	if b.module == nil && b.layer != layoutID && b.layer != historyID {
+	if b.module == nil && b.layer != tower.LayoutID && b.layer != tower.HistoryID {
 		return b.exportedLayout(), nil
 	}
 	if b.module == nil {
 		value, err := b.chunks()[0].readValues()
-		if list := decodeLayouts(b.format, value); err != nil || list != nil {
+		if list := tower.DecodeLayouts(row.Format(b.format), value); err != nil || list != nil {
 			return list, err
 		}
 		return nil, fmt.Errorf("%s is no list of layouts, for which that id is kept: give the layer another with --rename", b.weights.Name)
 	}
-	digest, err := digestOf(b.state)
-	var l moduleLayout
-	binary.BigEndian.PutUint64(l[:], uint64(b.weights.Bytes/4))
-	binary.BigEndian.PutUint64(l[8:], digest)
-	return []moduleLayout{l}, err
-}
-
-// digestOf is Layout.digest of the Python client, which says what counts and why. It hashes Python's repr.
-func digestOf(state []moduleTensor) (uint64, error) {
-	var all [][]string
-	for _, tensor := range state {
-		for _, name := range tensor.names {
-			all = append(all, pathOf(name))
-		}
-	}
-	shared := 0
-	for !slices.ContainsFunc(all, func(path []string) bool { return len(path) <= shared || path[shared] != all[0][shared] }) {
-		shared++
-	}
-	digest := xxh3.New()
-	for _, tensor := range state {
-		floating := isFloating(tensor.tensor)
-		if !floating && strings.HasSuffix(tensor.names[0], "num_batches_tracked") {
-			continue
-		}
-		paths := joined(tensor.names, func(name string) string { return "[" + joined(pathOf(name)[shared:], pythonString) + "]" })
-		shape := joined(tensor.Shape, func(length int64) string { return strconv.FormatInt(length, 10) })
-		if len(tensor.Shape) == 1 {
-			shape += ","
-		}
-		text := fmt.Appendf(nil, "([%s], (%s))", paths, shape)
-		if !floating {
+	state := make([]tower.Tensor, len(b.state))
+	for i, tensor := range b.state {
+		state[i] = tower.Tensor{Names: tensor.names, Shape: tensor.Shape, IsInteger: !isFloating(tensor.tensor)}
+		if state[i].IsInteger && !state[i].CountsBatches() {
 			values, err := tensor.readAll()
 			if err != nil {
-				return 0, err
+				return nil, err
 			}
-			for _, number := range widen(tensor.Type, values) {
-				text = binary.LittleEndian.AppendUint64(text, number)
-			}
-		}
-		if _, err := digest.Write(text); err != nil {
-			return 0, err
+			state[i].Integers = widen(tensor.Type, values)
 		}
 	}
-	return digest.Sum64(), nil
-}
-
-// pathOf leaves out what torch.compile, DistributedDataParallel and checkpoint_wrapper add to names.
-func pathOf(name string) []string {
-	return slices.DeleteFunc(strings.Split(name, "."), func(part string) bool {
-		return part == "_orig_mod" || part == "module" || part == "_checkpoint_wrapped_module"
-	})
-}
-
-func joined[T any](list []T, text func(T) string) string {
-	texts := make([]string, len(list))
-	for i, each := range list {
-		texts[i] = text(each)
-	}
-	return strings.Join(texts, ", ")
-}
-
-// pythonString is repr, for a string whose characters can all be printed. With others, load_dense refuses.
-func pythonString(s string) string {
-	quote := "'"
-	if strings.Contains(s, "'") && !strings.Contains(s, `"`) {
-		quote = `"`
-	}
-	return quote + strings.NewReplacer(`\`, `\\`, quote, `\`+quote).Replace(s) + quote
+	return []tower.Layout{tower.LayoutOf(state)}, nil
 }

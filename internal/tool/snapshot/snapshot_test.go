@@ -13,8 +13,8 @@ import (
 )
 
 var (
-	items = client.Table{Name: "items", Format: client.Int8, Dimension: 2}
-	tower = client.Table{Name: "tower", Format: client.FP16}
+	items      = client.Table{Name: "items", Format: client.Int8, Dimension: 2}
+	towerTable = client.Table{Name: "tower", Format: client.FP16}
 )
 
 func TestACensusHandsBackMoreIDsThanItKeepsInMemory(t *testing.T) {
@@ -27,7 +27,7 @@ func TestACensusHandsBackMoreIDsThanItKeepsInMemory(t *testing.T) {
 	ids.limit = 70
 	wanted := map[slice][]uint64{}
 	for id := range uint64(count) {
-		table := []client.Table{items, items, tower}[id%3]
+		table := []client.Table{items, items, towerTable}[id%3]
 		key := idOf(table).Key(id)
 		s := slice{table, int(partition.Of(key, partitions))}
 		wanted[s] = append(wanted[s], uint64(key))
@@ -88,7 +88,7 @@ func FuzzSource(f *testing.F) {
 		if err := os.WriteFile(path, data, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		files, err := Import{Paths: []string{path}}.survey([]client.Table{items, tower})
+		files, err := Import{Paths: []string{path}}.survey([]client.Table{items, towerTable})
 		if err != nil {
 			return
 		}

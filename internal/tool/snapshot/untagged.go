@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/model/tower"
 	"github.com/larkfeed/freshet/internal/model/weight"
 )
 
@@ -72,7 +73,7 @@ func (m Import) checkTaggable(ctx context.Context, files *contents, b *block) er
 		return err
 	}
 	list, err := readLayouts(ctx, m.Origin, b.table)
-	if err != nil || len(list.all()) == 0 && files.layer(b.table, layoutID) == nil {
+	if err != nil || len(list.all()) == 0 && files.layer(b.table, tower.LayoutID) == nil {
 		return err
 	}
 	value, _, err := m.asPublished(ctx, b)
@@ -84,7 +85,7 @@ func (m Import) checkTaggable(ctx context.Context, files *contents, b *block) er
 		return err
 	}
 	for _, l := range list.all() {
-		if slices.Contains(decodeTags(b.table.Format, live), tagOf(l, value)) {
+		if slices.Contains(tower.DecodeTags(row.Format(b.table.Format), live), tower.TagOf(l, value)) {
 			return nil
 		}
 	}

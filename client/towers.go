@@ -1,0 +1,220 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/model/tower"
+)
+
+// tagTimeout is how long a load waits for a tag that its weights have overtaken, and tagPause is how often it looks.
+const tagTimeout, tagPause = 5 * time.Second, 20 * time.Millisecond
+
+var errTowersExpired = errors.New("the towers may have passed the staleness bound: refresh them more often, or try another region")
+
+// Towers is the dense weights of one release, with a reader of that release's rows. It never changes, and is safe for concurrent use.
+// Use one Towers for all of a request, and replace it by [Towers.Refresh] every few seconds.
+type Towers struct {
+	reader *Reader
+	// follows says that a refresh moves to the live release.
+	follows bool
+	model   *parsedModel
+	loaded  map[string]Tower
+}
+
+// Tower is the weights of one dense table.
+type Tower struct {
+	Version uint64
+	// InEval says that the trainer's module was in eval mode, in which some modules merge weights.
+	InEval bool
+
+	// value has fp32 weights, and is never written.
+	value  []byte
+	spans  map[string][2]int64
+	record tower.Record
+	expiry expiry
+}
+
+// LoadTowers loads a model from the live release, and each refresh follows that. It returns [ErrMisfit] if the release has another model.
+func (r *Reader) LoadTowers(ctx context.Context, model ModelSpec) (*Towers, error) {
+	return r.Live().loadTowers(ctx, model, true)
+}
+
+// LoadTowersOfRelease is LoadTowers for the reader's own release, with which refreshes stay.
+func (r *Reader) LoadTowersOfRelease(ctx context.Context, model ModelSpec) (*Towers, error) {
+	return r.loadTowers(ctx, model, false)
+}
+
+func (r *Reader) loadTowers(ctx context.Context, model ModelSpec, follows bool) (*Towers, error) {
+	parsed, err := model.parse()
+	if err != nil {
+		return nil, err
+	}
+	return (&Towers{reader: r, follows: follows, model: parsed}).next(ctx, r)
+}
+
+// Refresh returns the newest towers. Only those that have changed are fetched.
+//
+// If another release has become live and cannot be loaded, it returns the newest towers of the old one together with the error.
+func (t *Towers) Refresh(ctx context.Context) (*Towers, error) {
+	live := t.reader
+	if t.follows {
+		live = t.reader.Live()
+	}
+	if live.release == t.reader.release {
+		return t.next(ctx, live)
+	}
+	// The old release comes first, since the new one may take all the time that there is.
+	old, oldErr := t.next(ctx, t.reader)
+	moved, err := t.next(ctx, live)
+	if err == nil {
+		return moved, nil
+	}
+	return old, errors.Join(fmt.Errorf("release %s is live, and cannot be loaded: %w", live.release, err), oldErr)
+}
+
+func (t *Towers) next(ctx context.Context, reader *Reader) (*Towers, error) {
+	for _, spec := range t.model.embeddings {
+		table, err := reader.Table(spec.Table)
+		if err == nil {
+			err = table.Fits(spec.Format, spec.Dimension)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	next := &Towers{reader: reader, follows: t.follows, model: t.model, loaded: map[string]Tower{}}
+	for name := range t.model.towers {
+		var held Tower
+		if reader.release == t.reader.release {
+			held = t.loaded[name]
+		}
+		var err error
+		if next.loaded[name], err = next.load(ctx, name, held); err != nil {
+			return nil, err
+		}
+	}
+	if reader.release != t.reader.release {
+		if err := next.checkSizes(ctx, t.reader); err != nil {
+			return nil, err
+		}
+	}
+	return next, nil
+}
+
+// checkSizes is for the embeddings whose options no tower records, as in a release that was imported.
+// One that does not end where the ranker says must at least end as it does in the previous release.
+func (t *Towers) checkSizes(ctx context.Context, previous *Reader) error {
+	for table, options := range t.model.options {
+		rows, _ := options["num_embeddings"].(float64)
+		isRecorded := func(loaded Tower) bool { return loaded.record[table] != nil }
+		if rows < 1 || slices.ContainsFunc(slices.Collect(maps.Values(t.loaded)), isRecorded) {
+			continue
+		}
+		end := []uint64{uint64(rows) - 1, uint64(rows)}
+		now, err := t.reader.Lookup(ctx, table, end)
+		if err != nil {
+			return err
+		}
+		if now.Found[0] && !now.Found[1] {
+			continue
+		}
+		if was, err := previous.Lookup(ctx, table, end); err != nil || !slices.Equal(was.Found, now.Found) {
+			return fmt.Errorf("%w: table %s does not end after %d rows", ErrMisfit, now.Table.Name, end[1])
+		}
+	}
+	return nil
+}
+
+// load returns the weights that are held, unless a host has newer ones.
+func (t *Towers) load(ctx context.Context, name string, held Tower) (Tower, error) {
+	table, err := t.reader.Table(name)
+	if err != nil {
+		return Tower{}, err
+	}
+	if table.Dimension != 0 || table.Format != FP32 || table.Precision == PrecisionFixed {
+		return Tower{}, fmt.Errorf("%w: give the tower %s a dense table with format fp32 and no precision, since rounding can move scores far", ErrMisfit, table.Name)
+	}
+	layer, err := t.reader.LookupLayerAfter(ctx, name, 0, held.Version)
+	switch {
+	case err != nil:
+		return Tower{}, err
+	case !layer.Found[0]:
+		return Tower{}, fmt.Errorf("the region has no weights of table %s yet: try again once a trainer has published", table.Name)
+	case layer.Versions[0] <= held.Version: // The held weights are at least as new as the host's, and so are good for as long.
+		if layer.layerExpiry.at.IsZero() || layer.layerExpiry.at.After(held.expiry.at) {
+			held.expiry = layer.layerExpiry
+		}
+		return held, nil
+	}
+	spec, value := t.model.towers[name], layer.Value(0)
+	if size := uint64(len(value) / 4); size != spec.layout.Size() {
+		return Tower{}, fmt.Errorf("%w: table %s has %d weights, and its tensors %d: list those of the trainer's state_dict", ErrMisfit, table.Name, size, spec.layout.Size())
+	}
+	tag := tower.TagOf(spec.layout, value)
+	tags, err := t.awaitTag(ctx, name, table, tag)
+	if err != nil {
+		return Tower{}, err
+	}
+	record, err := tower.RecordIn(tags)
+	if err != nil {
+		return Tower{}, fmt.Errorf("the trainer's record in table %s cannot be read: %w", table.Name, err)
+	}
+	loaded := Tower{Version: layer.Versions[0], InEval: slices.Contains(tags, tag.InEval()), value: value, spans: spec.spans, record: record, expiry: layer.layerExpiry}
+	return loaded, t.model.checkOptions(record)
+}
+
+// awaitTag returns the row of tags once it has this one.
+func (t *Towers) awaitTag(ctx context.Context, name string, table Table, tag tower.Tag) ([]tower.Tag, error) {
+	ours, ids := t.model.towers[name].layout, []uint64{tower.TagsID(table.id(), len(t.reader.routes.Load().holders)), tower.LayoutID}
+	isOther := func(l tower.Layout) bool { return l.Size() == ours.Size() && l != ours }
+	for deadline := time.Now().Add(tagTimeout); ; {
+		rows, err := t.reader.Lookup(ctx, name, ids)
+		if err != nil {
+			return nil, err
+		}
+		if tags := tower.DecodeTags(row.FP32, rows.Value(0)); slices.Contains(tags, tag) {
+			return tags, nil
+		}
+		if slices.ContainsFunc(tower.DecodeLayouts(row.FP32, rows.Value(1)), isOther) {
+			return nil, fmt.Errorf("%w: the tensors of table %s have other names, shapes, ties or integers: list those of the trainer's state_dict", ErrMisfit, table.Name)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(tagPause):
+		}
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			return nil, fmt.Errorf("the region does not know the layout of the weights of table %s yet: try again. If this lasts, they were published as plain numbers: mirror or import the module", table.Name)
+		}
+	}
+}
+
+// Reader returns a reader of the towers' release. It need not be closed.
+func (t *Towers) Reader() *Reader { return t.reader }
+
+// Check returns an error once any tower may have passed the staleness bound. Call it for each request, after its lookups.
+func (t *Towers) Check() error {
+	for _, loaded := range t.loaded {
+		if loaded.expiry.check("") != nil {
+			return errTowersExpired
+		}
+	}
+	return nil
+}
+
+// Tower returns one of the model's.
+func (t *Towers) Tower(table string) (Tower, bool) {
+	loaded, isLoaded := t.loaded[table]
+	return loaded, isLoaded
+}
+
+// Tensor returns the bytes of a floating-point tensor, which [Decode] reads as [FP32], in row-major order. They must not be changed.
+func (t Tower) Tensor(name string) ([]byte, bool) {
+	span, isListed := t.spans[name]
+	return t.value[4*span[0] : 4*span[1] : 4*span[1]], isListed
+}

@@ -1,0 +1,215 @@
+//go:build cgo
+
+package main
+
+// #include "freshet.h"
+import "C"
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// Go cannot recover from a lack of memory, so a count that is plainly wrong must not get as far as an allocation.
+const (
+	maxQueries = 1 << 12
+	maxRows    = 1 << 24
+	maxBytes   = 1 << 46
+)
+
+var calls = handles[call]{kind: "call"}
+
+// lookup has its arguments checked. Its ids and buffers are C's memory, and the buffers are exactly as long as is needed.
+type lookup struct {
+	reader  *client.Reader
+	towers  *client.Towers
+	queries []client.Query
+	into    client.Buffers
+	// refusal says why no host can be asked.
+	refusal error
+}
+
+func shapeOf(format, dimension C.uint32_t) (client.Table, error) {
+	if format < C.FRESHET_FP32 || format > C.FRESHET_INT8 || dimension == 0 || dimension > row.MaxDimension {
+		return client.Table{}, invalid("format %d with dimension %d: give one such as FRESHET_FP32, and from 1 to %d weights", format, dimension, row.MaxDimension)
+	}
+	return client.Table{Format: client.Format(format), Dimension: int(dimension)}, nil
+}
+
+func newLookup(handle C.freshet_reader, first *C.freshet_query, count C.size_t, buffers *C.freshet_buffers) (*lookup, error) {
+	r, err := readers.get(handle)
+	given, queriesErr := view[C.freshet_query]("queries", first, count, maxQueries)
+	if err := cmp.Or(err, queriesErr); err != nil {
+		return nil, err
+	}
+	l := &lookup{reader: r.current(), towers: r.towers, queries: make([]client.Query, len(given))}
+	var rows, bytes C.size_t
+	for i, query := range given {
+		shape, err := shapeOf(query.format, query.dimension)
+		ids, idsErr := view[uint64]("ids", query.ids, query.count, maxRows)
+		if err := cmp.Or(err, idsErr); err != nil {
+			return nil, err
+		}
+		if query.table == nil {
+			return nil, invalid("the table of query %d is NULL", i)
+		}
+		l.queries[i] = client.Query{Table: C.GoString(query.table), IDs: ids}
+		rows, bytes = rows+query.count, bytes+query.count*C.size_t(shape.Width())
+		table, err := l.reader.Table(l.queries[i].Table)
+		if err != nil {
+			l.refusal = err
+		} else if err := table.Fits(shape.Format, shape.Dimension); err != nil {
+			return nil, err
+		}
+	}
+	if buffers == nil || buffers.rows < rows || buffers.value_bytes < bytes {
+		return nil, invalid("the buffers are too short: give room for %d rows, and for %d bytes of values", rows, bytes)
+	}
+	var errs [4]error
+	l.into.Values, errs[0] = view[byte]("values", (*byte)(buffers.values), bytes, maxBytes)
+	l.into.Versions, errs[1] = view[uint64]("versions", buffers.versions, rows, maxRows)
+	l.into.Found, errs[2] = view[bool]("found", buffers.found, rows, maxRows)
+	if buffers.answered != nil {
+		l.into.Answered, errs[3] = view[bool]("answered", buffers.answered, rows, maxRows)
+	}
+	return l, cmp.Or(errs[:]...)
+}
+
+// run leaves no row marked as answered that may not be used, whatever the error.
+func (l *lookup) run(ctx context.Context) error {
+	clear(l.into.Found)
+	clear(l.into.Answered)
+	if l.refusal != nil {
+		return l.refusal
+	}
+	err := l.reader.LookupInto(ctx, l.queries, l.into)
+	if l.towers != nil {
+		if expired := l.towers.Check(); expired != nil {
+			clear(l.into.Found)
+			clear(l.into.Answered)
+			return expired
+		}
+	}
+	return err
+}
+
+//export goLookup
+func goLookup(handle C.freshet_reader, queries *C.freshet_query, count C.size_t, buffers *C.freshet_buffers, timeout C.uint32_t, failure *C.freshet_error) C.freshet_status {
+	return enter(failure, func() error {
+		l, err := newLookup(handle, queries, count, buffers)
+		if err != nil {
+			return err
+		}
+		ctx, cancel, err := within(timeout)
+		if err != nil {
+			return err
+		}
+		defer cancel()
+		return l.run(ctx)
+	})
+}
+
+// call is a lookup in the background.
+type call struct {
+	cancel context.CancelFunc
+	// done is closed once err is set, and nothing touches the caller's memory any more.
+	done chan struct{}
+	err  error
+}
+
+//export goStart
+func goStart(handle C.freshet_reader, queries *C.freshet_query, count C.size_t, buffers *C.freshet_buffers, timeout C.uint32_t, out *C.freshet_call, failure *C.freshet_error) C.freshet_status {
+	return enter(failure, func() error {
+		if out == nil {
+			return invalid("call is NULL")
+		}
+		*out = 0
+		l, err := newLookup(handle, queries, count, buffers)
+		if err != nil {
+			return err
+		}
+		ctx, cancel, err := within(timeout)
+		if err != nil {
+			return err
+		}
+		c := &call{cancel: cancel, done: make(chan struct{})}
+		*out = calls.add(c)
+		go func() {
+			defer close(c.done)
+			defer cancel()
+			if c.err = guarded(func() error { return l.run(ctx) }); c.err != nil && ctx.Err() == context.Canceled {
+				c.err = statusError{errors.New("the call was cancelled"), C.FRESHET_CANCELLED}
+			}
+		}()
+		return nil
+	})
+}
+
+var errPending error = statusError{errors.New("the lookup has not ended yet"), C.FRESHET_PENDING}
+
+//export goWait
+func goWait(handle C.freshet_call, wait C.uint32_t, failure *C.freshet_error) C.freshet_status {
+	return enter(failure, func() error {
+		c, err := calls.get(handle)
+		if err != nil {
+			return err
+		}
+		if wait > 0 {
+			select {
+			case <-c.done:
+			case <-time.After(time.Duration(wait) * time.Millisecond):
+			}
+		}
+		select {
+		case <-c.done:
+			_, _ = calls.remove(handle) // a cancel may have been first
+			return c.err
+		default:
+			return errPending
+		}
+	})
+}
+
+// goCancel removes the handle only after the lookup has ended. Another thread that finds it gone may free the memory.
+//
+//export goCancel
+func goCancel(handle C.freshet_call, failure *C.freshet_error) C.freshet_status {
+	return enter(failure, func() error {
+		c, err := calls.get(handle)
+		if err != nil {
+			return err
+		}
+		c.cancel()
+		<-c.done
+		_, _ = calls.remove(handle) // a wait may have been first
+		return nil
+	})
+}
+
+//export goDecode
+func goDecode(format, dimension C.uint32_t, first *C.uint8_t, bytes C.size_t, out *C.float, count C.size_t, failure *C.freshet_error) C.freshet_status {
+	return enter(failure, func() error {
+		shape, err := shapeOf(format, dimension)
+		values, valuesErr := view[byte]("values", first, bytes, maxBytes)
+		weights, weightsErr := view[float32]("weights", out, count, maxBytes)
+		if err := cmp.Or(err, valuesErr, weightsErr); err != nil {
+			return err
+		}
+		width := shape.Width()
+		if len(values)%width != 0 || len(values)/width*shape.Dimension != len(weights) {
+			return invalid("%d bytes are not the rows of %d weights: each row has %d bytes for %d weights", bytes, count, width, dimension)
+		}
+		if shape.Format != client.Int8 { // Only that has anything between its rows' weights.
+			width = len(values)
+		}
+		for weights = weights[:0]; len(values) > 0; values = values[width:] {
+			weights = client.Decode(weights, shape.Format, values[:width])
+		}
+		return nil
+	})
+}
