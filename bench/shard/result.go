@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // A violation is a kind of thing that fails a run.
@@ -33,6 +34,9 @@ type result struct {
 	mu      sync.Mutex
 	closed  bool
 	figures map[string]float64
+	// lookups has the time that each took, and totalLag is the sum of their lags.
+	lookups  []time.Duration
+	totalLag time.Duration
 	// violations has the first account of each kind, for each subject.
 	violations map[violation]map[string]string
 }
@@ -47,12 +51,13 @@ func (r *result) set(figure string, value float64) {
 	r.figures[figure] = value
 }
 
-// raise sets a figure, unless it is higher already.
-func (r *result) raise(figure string, value float64) {
+// noteLookup counts a lookup on a node that has no fault, which took some time and showed the node to be so far behind.
+func (r *result) noteLookup(took, lag time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.closed {
-		r.figures[figure] = max(r.figures[figure], value)
+		r.lookups, r.totalLag = append(r.lookups, took), r.totalLag+lag
+		r.figures["worst_lag_s"] = max(r.figures["worst_lag_s"], lag.Seconds())
 	}
 }
 
@@ -76,6 +81,11 @@ func (r *result) close() {
 	r.figures["rows_checked"], r.figures["violations"] = float64(r.checked.Load()), 0
 	for _, subjects := range r.violations {
 		r.figures["violations"] += float64(len(subjects))
+	}
+	if count := len(r.lookups); count > 0 {
+		slices.Sort(r.lookups)
+		r.figures["lookup_p99_ms"] = 1000 * r.lookups[count*99/100].Seconds()
+		r.figures["mean_lag_ms"] = 1000 * r.totalLag.Seconds() / float64(count)
 	}
 	for name, value := range r.figures {
 		r.figures[name] = math.Round(1000*value) / 1000

@@ -86,6 +86,7 @@ func (w *watch) look(ctx context.Context) {
 	defer cancel()
 	asked := time.Now()
 	rows, err := w.host.Lookup(ctx, table, ids)
+	took := time.Since(asked)
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -99,7 +100,7 @@ func (w *watch) look(ctx context.Context) {
 		w.behind = time.Now()
 	}
 	if w.licence == none {
-		w.result.raise("worst_lag_s", lag.Seconds())
+		w.result.noteLookup(took, lag)
 		if lag >= mostLag {
 			w.result.violate(fellBehind, w.name, "it returned a row %.1f s after a newer one was committed", lag.Seconds())
 		}

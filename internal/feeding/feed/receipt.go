@@ -20,8 +20,21 @@ type receipts struct {
 	due bool
 }
 
-// receiptBytes is how much a receiver applies before it says so unasked, which keeps its sender's log short.
-const receiptBytes = leastLogBytes / 8
+// receiptsPerTail is how many receipts a sender asks for in the length of a tail, which keeps its log short.
+// Each costs both ends a wake-up, and the sender its partition's lock.
+const receiptsPerTail = 8
+
+// wantsReceipt reports whether the block that has just been taken should ask for a receipt.
+func (s *Sender) wantsReceipt(bytes int) bool {
+	at := &s.cursor
+	at.unasked += int64(bytes)
+	isLast := s.state == Streaming && !s.hasBlocksToSend() // or the receiver would be told that it has caught up a ping later
+	if !isLast && at.unasked < s.feed.partition.tailLimit()/receiptsPerTail {
+		return false
+	}
+	at.unasked = 0
+	return true
+}
 
 func (r *Receiver) applyForwarded(context Context, forwarded *wire.Forwarded) error {
 	if forwarded.Rows == nil || forwarded.Rows.Repair != nil {
@@ -41,7 +54,7 @@ func (r *Receiver) applyForwarded(context Context, forwarded *wire.Forwarded) er
 	}
 	r.receipts.applied = forwarded.Offset + 1
 	r.receipts.unacknowledged += len(forwarded.Rows.Block)
-	if r.receipts.unacknowledged >= receiptBytes || forwarded.WantsReceipt {
+	if forwarded.WantsReceipt {
 		r.receipts.due = true
 	}
 	return nil

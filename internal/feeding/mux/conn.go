@@ -84,8 +84,8 @@ type Conn struct {
 	tablesInTurn int
 	// frameEnded is for EndFrame.
 	frameEnded bool
-	// restUntil is for RestUntil.
-	restUntil time.Duration
+	// restUntil is for RestUntil. No rest begins before restlessUntil.
+	restUntil, restlessUntil time.Duration
 	// width is for isNarrow.
 	width width
 

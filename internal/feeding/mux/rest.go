@@ -10,10 +10,14 @@ import (
 // has sent all its rows, it lets the next gather for a beat. A row that finds the connection idle leaves at once.
 //
 // Between sites that also makes blocks larger, for every node of the shard. A longer beat gains little more,
-// and lookups wait while a block is written. See journal/a-row-in-one-pass.md.
+// and lookups wait while a block is written. Inside a site it only gathers blocks, so it can be longer.
+// Together the two add half their length to a row's mean age. See journal/what-a-relay-spends.md.
 const (
-	longestBeat    = 10 * time.Millisecond
-	beatsPerTarget = 200
+	longestBeat      = 20 * time.Millisecond
+	longestLocalBeat = 40 * time.Millisecond
+	beatsPerTarget   = 200
+	// An opening comparison is many round trips, and each would wait. So there is no rest for so many beats after a step of one.
+	restlessBeats = 4
 )
 
 // RestUntil returns the time before which the driver had better not call Next again, once Next has had
@@ -23,14 +27,17 @@ func (c *Conn) RestUntil() time.Duration { return c.restUntil }
 // noteForRest is told of each message that is sent in a turn.
 func (c *Conn) noteForRest(now time.Duration, message *wire.Message) {
 	beat := min(longestBeat, c.options.Target/beatsPerTarget)
-	switch message.Body.(type) {
-	case *wire.Message_Forwarded:
-		c.restUntil = now + beat
-	case *wire.Message_Rows:
-		if !c.options.Serving {
-			c.restUntil = now + beat
+	if c.options.Serving {
+		beat = min(longestLocalBeat, c.options.Target/beatsPerTarget)
+	}
+	switch {
+	case message.GetDigests() != nil:
+		c.restUntil = 0
+		if !message.GetDigests().GetScope().GetValues() {
+			c.restlessUntil = now + restlessBeats*beat
 		}
-	case *wire.Message_Digests:
-		c.restUntil = 0 // a comparison is many round trips, and each would wait
+	case now < c.restlessUntil:
+	case message.GetForwarded() != nil, message.GetRows() != nil && !c.options.Serving:
+		c.restUntil = now + beat
 	}
 }

@@ -9,9 +9,7 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"time"
 
-	"github.com/larkfeed/freshet/internal/feeding/budget"
 	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/background"
@@ -20,10 +18,6 @@ import (
 
 // batch is about how many bytes one system call moves.
 const batch = 64 << 10
-
-// localTurn is how many bytes a connection inside a site may send each time that it has waited for a core. It waits
-// in line with a connection from each origin node, and must pass on all that those have brought meanwhile.
-const localTurn = 32 * batch
 
 // keptFrame is the largest buffer that a connection keeps between frames.
 const keptFrame = 4 * batch
@@ -61,7 +55,6 @@ type session struct {
 	peer   peer
 	wake   chan struct{}
 	ended  chan struct{} // closed once the peer is
-	frame  []byte        // the sender's scratch
 	prober prober
 	// hold, if it is not nil, returns what a frame must wait for before it is received, or nil.
 	hold func(frame []byte) <-chan struct{}
@@ -213,77 +206,4 @@ func readFrames(stream io.Reader, deliver func(frame []byte) error) error {
 			frame = nil
 		}
 	}
-}
-
-// send takes turns for as long as the peer has frames, and sleeps when it has none.
-func (s *session) send(pacer *background.Pacer) error {
-	for {
-		turn, err := s.socket.awaitTurn(s.peer.Weight)
-		if err != nil {
-			return err
-		}
-		// One block wakes a sender for each of a shard's hosts. If they all ran at once,
-		// a lookup would wait for the last of them. A turn of a budget cannot wait.
-		if s.socket.permit == nil {
-			s.socket.core = pacer.TakeCore()
-		}
-		more, err := s.use(turn)
-		s.socket.core.Release()
-		s.socket.finishTurn()
-		if err != nil {
-			return err
-		}
-		if more {
-			continue
-		}
-		select {
-		case <-s.wake:
-		case <-s.socket.ctx.Done():
-			return s.socket.ctx.Err()
-		}
-		if rest := s.peer.RestUntil() - clock.Now(); rest > 0 {
-			time.Sleep(rest)
-		}
-	}
-}
-
-// use writes up to a turn's bytes, and reports whether there may be more. While
-// there are, it writes whole segments only: the end of a frame waits for the next
-// turn, since a short segment costs as much in headers as a full one.
-func (s *session) use(turn budget.Turn) (more bool, err error) {
-	// Frames that are much work and few bytes, as in a comparison, could take seconds to fill a turn. A ping may be among them.
-	const longestFill = 50 * time.Millisecond
-	step := max(batch/turn.Unit, 1) * turn.Unit
-	for left := turn.Bytes; left > 0; left -= step {
-		want, began := min(left, step), clock.Now()
-		for s.socket.queued() < want {
-			if !s.queueFrame(turn) {
-				err := s.socket.encryptAndFlush(want)
-				return s.socket.queued() > 0, err // encryption adds bytes
-			}
-			if s.socket.queued() < want && clock.Now()-began > longestFill {
-				return true, s.socket.encryptAndFlush(want)
-			}
-		}
-		if err := s.socket.encryptAndFlush(want); err != nil {
-			return false, err
-		}
-	}
-	return true, nil
-}
-
-// queueFrame moves the peer's next frame, if it has one, to the outbox.
-func (s *session) queueFrame(turn budget.Turn) bool {
-	now := clock.Now()
-	s.frame = s.peer.Next(now, s.frame[:0], turn.Rate)
-	if len(s.frame) == 0 {
-		s.frame = s.prober.next(now, s.frame, turn)
-	}
-	if len(s.frame) == 0 {
-		return false
-	}
-	outbox := s.socket.queue()
-	outbox.Write(binary.AppendUvarint(outbox.AvailableBuffer(), uint64(len(s.frame))))
-	outbox.Write(s.frame)
-	return true
 }

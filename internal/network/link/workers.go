@@ -2,6 +2,7 @@ package link
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,7 @@ const (
 // Only the reader may call its methods.
 type workers struct {
 	all     []*worker
+	lines   map[partition.CopyID]*line
 	decoder coding.Decoder // the reader's
 	running sync.WaitGroup
 
@@ -41,18 +43,28 @@ type workers struct {
 	untaken atomic.Int64
 }
 
-// worker serves the partitions whose number, modulo the number of workers, is its own.
 type worker struct {
-	queue chan func(*coding.Decoder) // nil until the worker is needed
+	queue chan job // nil until the worker is needed
 	// pending counts the messages that it has been given and has not finished.
 	pending atomic.Int32
+}
+
+// A line is one copy's unfinished messages. All are with one worker, which keeps them in order.
+type line struct {
+	worker  *worker
+	pending atomic.Int32
+}
+
+type job struct {
+	line   *line
+	handle func(*coding.Decoder)
 }
 
 // workersForCores returns how many workers a connection may have on this machine.
 func workersForCores() int { return min((runtime.GOMAXPROCS(0)+1)/2, mostWorkers) }
 
 func newWorkers(count int) *workers {
-	w := &workers{windowBegan: clock.Now()}
+	w := &workers{lines: map[partition.CopyID]*line{}, windowBegan: clock.Now()}
 	for range count {
 		w.all = append(w.all, new(worker))
 	}
@@ -65,28 +77,39 @@ func (w *workers) Dispatch(id partition.CopyID, handle func(*coding.Decoder)) {
 		handle(&w.decoder)
 		return
 	}
-	chosen := w.all[int(id.Partition)%len(w.all)]
-	if !w.shared && chosen.pending.Load() == 0 {
-		handle(&w.decoder)
-		return
+	own := w.lines[id]
+	if own == nil {
+		own = new(line)
+		w.lines[id] = own
 	}
+	if own.pending.Load() == 0 {
+		if !w.shared {
+			handle(&w.decoder)
+			return
+		}
+		// No rule on partitions' numbers would do: which of them a connection brings follows such rules too.
+		own.worker = slices.MinFunc(w.all, func(a, b *worker) int { return int(a.pending.Load() - b.pending.Load()) })
+	}
+	chosen := own.worker
 	if chosen.queue == nil {
-		chosen.queue = make(chan func(*coding.Decoder), workerQueue)
+		chosen.queue = make(chan job, workerQueue)
 		w.running.Go(func() { w.serve(chosen) })
 	}
+	own.pending.Add(1)
 	chosen.pending.Add(1)
-	chosen.queue <- handle
+	chosen.queue <- job{own, handle}
 }
 
 func (w *workers) serve(self *worker) {
 	var decoder coding.Decoder
-	for handle := range self.queue {
+	for next := range self.queue {
 		began := clock.Now()
-		handle(&decoder)
+		next.handle(&decoder)
 		took := int64(clock.Now() - began)
 		w.worked.Add(took)
 		w.untaken.Add(took)
 		self.pending.Add(-1)
+		next.line.pending.Add(-1)
 	}
 }
 

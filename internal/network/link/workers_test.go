@@ -3,7 +3,9 @@ package link
 import (
 	"math/rand/v2"
 	"runtime"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -52,4 +54,22 @@ func TestOnlyABusyConnectionSharesOutItsMessages(t *testing.T) {
 			t.Error("two workers share a decoder")
 		}
 	})
+}
+
+// A shard's two relays import alternate partitions, so all that come over one connection may be even.
+func TestAnyTwoPartitionsOfABusyConnectionAreHandledSideBySide(t *testing.T) {
+	for _, other := range []partition.ID{1, 2, 4, 12} {
+		synctest.Test(t, func(t *testing.T) {
+			w, met := newWorkers(2), make(chan struct{})
+			defer w.close()
+			w.shared = true
+			w.Dispatch(partition.BaseModel.Copy(0), func(*coding.Decoder) { <-met })
+			var ran atomic.Bool
+			w.Dispatch(partition.BaseModel.Copy(other), func(*coding.Decoder) { ran.Store(true) })
+			if synctest.Wait(); !ran.Load() {
+				t.Errorf("partition %d waits for partition 0, while a worker is idle", other)
+			}
+			close(met)
+		})
+	}
 }
