@@ -13,9 +13,12 @@ const (
 	blockBytes = 128 << 10
 	// mostQueuedBytes is what all of a node's logs together may hold in memory before their ledgers wait for the disk.
 	mostQueuedBytes = 256 << 20
-	// mostSpareBuffers is how many buffers a log keeps for its next blocks.
-	mostSpareBuffers = 4
+	// A block ends only with a version, so a large publish makes its buffer grow. One that has grown past mostSpareBytes is not used again.
+	mostSpareBytes = 8 * blockBytes
 )
+
+// spareBuffers has those of blocks that have been written. A busy log queues dozens between two calls of Store.Maintain.
+var spareBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, blockBytes+blockBytes/2)) }}
 
 // never is above every version.
 const never = row.Version(math.MaxUint64)
@@ -36,7 +39,6 @@ type Log struct {
 	runs runWriter
 	// queued are the blocks that wait to be written.
 	queued []block
-	spare  [][]byte
 	need   need
 
 	files files
@@ -113,7 +115,7 @@ func (l *Log) Begin(previous, version row.Version, term uint64) {
 	}
 	if l.runs.data == nil {
 		l.head = blockHead{after: previous, period: period}
-		l.runs.data = l.newBuffer()
+		l.runs.data = (*spareBuffers.Get().(*[]byte))[:blockHeadBytes]
 	}
 	l.head.through = version
 	l.head.term = term
@@ -164,17 +166,6 @@ func (l *Log) AwaitDisk() {
 	l.flush(false)
 }
 
-// newBuffer returns room for a block's head.
-func (l *Log) newBuffer() []byte {
-	last := len(l.spare) - 1
-	if last < 0 {
-		return make([]byte, blockHeadBytes, blockBytes+blockBytes/2)
-	}
-	buffer := l.spare[last]
-	l.spare = l.spare[:last]
-	return buffer[:blockHeadBytes]
-}
-
 // seal queues the block that is being filled, if there is one.
 func (l *Log) seal() {
 	data := l.runs.data
@@ -207,13 +198,8 @@ func (l *Log) flush(whole bool) {
 			l.store.noteLoss(err, b.end())
 		}
 		l.store.queuedBytes.Add(-int64(len(b.data)))
-	}
-
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, b := range blocks {
-		if len(l.spare) < mostSpareBuffers && cap(b.data) <= 4*blockBytes {
-			l.spare = append(l.spare, b.data)
+		if cap(b.data) <= mostSpareBytes {
+			spareBuffers.Put(&b.data)
 		}
 	}
 }
