@@ -197,7 +197,7 @@ func (b *Backlog) owns(r *record) bool {
 
 // holds reports whether a ticket, which need not be in use, is that of one of this backlog's entries.
 func (b *Backlog) holds(ticket Ticket) bool {
-	if !b.pool.tickets.isTaken(uint32(ticket)) {
+	if !b.pool.tickets.IsTaken(uint32(ticket)) {
 		return false
 	}
 	r := b.pool.checked(ticket)
@@ -208,7 +208,7 @@ func (b *Backlog) holds(ticket Ticket) bool {
 // Only a caller that stops early may use it under a lock that others wait for; see Walk.
 func (b *Backlog) From(first Ticket) iter.Seq[Ticket] {
 	return func(yield func(Ticket) bool) {
-		for ticket := first; uint32(ticket) < b.pool.tickets.end() && b.rows > 0; ticket++ {
+		for ticket := first; uint32(ticket) < b.pool.tickets.End() && b.rows > 0; ticket++ {
 			if b.holds(ticket) && !b.IsOrphan(ticket) && !yield(ticket) {
 				return
 			}
@@ -234,7 +234,7 @@ func (b *Backlog) RepairFloors() {
 		return
 	}
 	b.floors = frontier.Floors{}
-	for ticket := range Ticket(b.pool.tickets.end()) {
+	for ticket := range Ticket(b.pool.tickets.End()) {
 		if b.holds(ticket) {
 			r := b.pool.at(ticket)
 			r.counters[b.lane] = guard(uint32(b.floors.Add(r.floor)))

@@ -3,6 +3,7 @@ package backlog
 import (
 	"math"
 
+	"github.com/larkfeed/freshet/internal/storage/paged"
 	"github.com/larkfeed/freshet/internal/storage/prefetch"
 	"github.com/larkfeed/freshet/internal/storage/store"
 )
@@ -35,7 +36,7 @@ type bases struct {
 type tableBases struct {
 	*store.Slab
 	width   int
-	numbers numbers
+	numbers paged.Numbers
 }
 
 // keep copies a value, if memory allows.
@@ -47,14 +48,14 @@ func (b *bases) keep(table uint32, value []byte) (base Base, kept bool) {
 		b.tables[table] = &tableBases{Slab: store.NewSlab(len(value)), width: len(value)}
 	}
 	t := b.tables[table]
-	if t.numbers.count == t.Len() {
+	if t.numbers.Count() == t.Len() {
 		if pressureOf(b.account) == critical {
 			return NoBase, false
 		}
 		t.Allocate()
 		b.account.Charge(int64(t.width))
 	}
-	number := t.numbers.take()
+	number := t.numbers.Take()
 	b.bytes += int64(copy(t.At(number), value))
 	return Base(number + 1), true
 }
@@ -68,7 +69,7 @@ func (b *bases) value(table uint32, base Base) []byte {
 
 func (b *bases) release(table uint32, base Base) {
 	if base.Kept() {
-		b.tables[table].numbers.release(base.number())
+		b.tables[table].numbers.Release(base.number())
 		b.bytes -= int64(b.tables[table].width)
 	}
 }
@@ -76,12 +77,12 @@ func (b *bases) release(table uint32, base Base) {
 // compact moves a base to the lowest free place, if it lies beyond where the table's bases would end without gaps.
 func (b *bases) compact(table uint32, base Base) Base {
 	t := b.tables[table]
-	if base.number() < t.numbers.count {
+	if base.number() < t.numbers.Count() {
 		return base
 	}
-	number := t.numbers.take()
+	number := t.numbers.Take()
 	copy(t.At(number), t.At(base.number()))
-	t.numbers.release(base.number())
+	t.numbers.Release(base.number())
 	return Base(number + 1)
 }
 
@@ -114,7 +115,7 @@ func (b *bases) trim() {
 		if t == nil {
 			continue
 		}
-		if needed := t.numbers.takeRecentEnd(); needed < t.Len()-t.Len()/32 {
+		if needed := t.numbers.TakeRecentEnd(); needed < t.Len()-t.Len()/32 {
 			t.Truncate(needed)
 		}
 	}

@@ -17,7 +17,7 @@ type pool struct {
 	records paged.Array[record] // by ticket
 	// hashes has the hash of each value that is a hashedBase. It is empty until memory is short.
 	hashes  paged.Array[uint64]
-	tickets numbers
+	tickets paged.Numbers
 	// charged is how many records the account has been charged for.
 	charged uint32
 	// shedding and evicting look for bases to drop; see shed.go.
@@ -60,11 +60,11 @@ func (p *pool) chain(ref priority.Ref) iter.Seq2[Ticket, *record] {
 
 // create makes a record that no backlog has yet.
 func (p *pool) create(entry *Entry) Ticket {
-	number := p.tickets.take()
+	number := p.tickets.Take()
 	if number >= p.charged {
 		const hashAndIndexBytes = 12 // at most; the next trim finds out
-		p.store.account.Charge(int64(p.tickets.end()-p.charged) * (recordBytes + hashAndIndexBytes))
-		p.charged = p.tickets.end()
+		p.store.account.Charge(int64(p.tickets.End()-p.charged) * (recordBytes + hashAndIndexBytes))
+		p.charged = p.tickets.End()
 	}
 	r := p.records.At(number)
 	r.set(entry)
@@ -88,7 +88,7 @@ func (p *pool) free(ticket Ticket, r *record) {
 		}
 	}
 	p.store.bases.release(r.ref.Table, r.base)
-	p.tickets.release(uint32(ticket))
+	p.tickets.Release(uint32(ticket))
 }
 
 // hashOf is the hash by which a comparison knows a value.
@@ -97,7 +97,7 @@ func hashOf(value []byte) uint64 { return xxh3.Hash(value) }
 // trim frees the records that have lately been of no use, and returns the size of what is left.
 func (p *pool) trim() (size int64) {
 	p.index.trim()
-	p.charged = p.tickets.takeRecentEnd()
+	p.charged = p.tickets.TakeRecentEnd()
 	p.records.Trim(p.charged)
 	p.hashes.Trim(p.charged)
 	return p.records.Bytes() + p.hashes.Bytes() + p.index.bytes

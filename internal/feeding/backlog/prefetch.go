@@ -56,13 +56,13 @@ func (b *Backlog) PrefetchBases(table uint32, bases []Base) {
 
 // PrefetchRoom prepares for so many new records, and appends the tickets that they will have.
 func (b *Backlog) PrefetchRoom(tickets []Ticket, table uint32, records int) []Ticket {
-	numbers := b.pool.tickets.appendUpcoming(make([]uint32, 0, prefetch.Batch), records)
+	numbers := b.pool.tickets.AppendUpcoming(make([]uint32, 0, prefetch.Batch), records)
 	paged.PrefetchEach(&b.pool.records, numbers)
 	for _, number := range numbers {
 		tickets = append(tickets, Ticket(number))
 	}
 	if t := b.store.bases.of(table); t != nil {
-		b.store.bases.prefetch(table, t.numbers.appendUpcoming(numbers[:0], records))
+		b.store.bases.prefetch(table, t.numbers.AppendUpcoming(numbers[:0], records))
 	}
 	return tickets
 }

@@ -25,7 +25,7 @@ func (w *Walk) Begin(b *Backlog) {
 }
 
 func (w *Walk) begin(p *pool) {
-	w.end = Ticket(p.tickets.end())
+	w.end = Ticket(p.tickets.End())
 	w.left = int(w.end)
 }
 
@@ -58,7 +58,7 @@ func (w *Walk) taken(p *pool, left *Work) iter.Seq[Ticket] {
 			w.next++
 			w.left--
 			*left--
-			if p.tickets.isTaken(uint32(ticket)) && !yield(ticket) {
+			if p.tickets.IsTaken(uint32(ticket)) && !yield(ticket) {
 				return
 			}
 		}

@@ -55,7 +55,7 @@ func TestAFlippedBeliefLetsNoFrontierPassARowAndIsRepaired(t *testing.T) {
 			*reach[uint32](p.feed.backlog, "pool", "records", "pages", 0, 5, "counters", 0) ^= 4
 		},
 		"a row in the queue": func(p deltaPair) {
-			*reach[uint32](p.feed.order.queue, "births", "queues", 0, "head", "tickets", 5) ^= 512
+			*reach[uint32](p.feed.order.queue, "births", "supply", "pages", 0, 0, "tickets", 5) ^= 512
 		},
 		"a version that is ahead": func(p deltaPair) {
 			name := rowName{0, deltaTable.Key(550)}

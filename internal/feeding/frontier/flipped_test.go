@@ -43,7 +43,7 @@ func TestAFlippedFloorLetsNoFrontierPassARow(t *testing.T) {
 	flips := map[string]func(f *Floors, at, bit int){
 		"version": func(f *Floors, at, bit int) { f.lowest[at].version[0] ^= 1 << bit },
 		"counter": func(f *Floors, at, bit int) { f.lowest[at].counter ^= 1 << (bit % 2) },
-		"count":   func(f *Floors, at, bit int) { f.counts[at] ^= 1 << bit },
+		"count":   func(f *Floors, at, bit int) { f.counts[at][0] ^= 1 << bit },
 	}
 	for name, flip := range flips {
 		for place := range 4 * 32 {

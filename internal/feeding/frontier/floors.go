@@ -19,10 +19,10 @@ type Floors struct {
 	// counters has exactly the versions in lowest. A count may be zero.
 	counters map[row.Version][2]Counter
 	lowest   floorHeap
-	// counts and countCopies are by counter.
-	counts, countCopies []uint32
-	damaged             bool
-	unused              []Counter
+	// counts is by counter. A count lies beside its copy, so that the two cost one cache miss.
+	counts  [][2]uint32
+	damaged bool
+	unused  []Counter
 	// empty is how many of the floors in lowest have a count of zero.
 	empty int
 	// last spares the rows of one publish a look in the map. It is good while its count is not zero.
@@ -55,10 +55,10 @@ func (f *Floors) MarkDamaged() { f.damaged = true }
 
 // isEmpty reports whether it is certain that no row is at a floor.
 func (f *Floors) isEmpty(at floor) bool {
-	if at.counter != at.counterCopy || f.counts[at.counter] != f.countCopies[at.counter] {
+	if at.counter != at.counterCopy || f.counts[at.counter][0] != f.counts[at.counter][1] {
 		f.damaged = true
 	}
-	return !f.damaged && f.counts[at.counter] == 0
+	return !f.damaged && f.counts[at.counter][0] == 0
 }
 
 // Add counts one more row at a floor.
@@ -72,8 +72,8 @@ func (f *Floors) Add(version row.Version) Counter {
 	if f.isEmpty(f.last) {
 		f.empty--
 	}
-	f.counts[f.last.counter]++
-	f.countCopies[f.last.counterCopy]++
+	f.counts[f.last.counter][0]++
+	f.counts[f.last.counterCopy][1]++
 	return f.last.counter
 }
 
@@ -85,8 +85,7 @@ func (f *Floors) floorAt(version row.Version) floor {
 		f.counters = map[row.Version][2]Counter{}
 	}
 	if len(f.unused) == 0 {
-		f.unused, f.counts = append(f.unused, Counter(len(f.counts))), append(f.counts, 0)
-		f.countCopies = append(f.countCopies, 0)
+		f.unused, f.counts = append(f.unused, Counter(len(f.counts))), append(f.counts, [2]uint32{})
 	}
 	counter := f.unused[len(f.unused)-1]
 	f.unused, f.counters[version] = f.unused[:len(f.unused)-1], [2]Counter{counter, counter}
@@ -102,8 +101,8 @@ func (f *Floors) Remove(counter Counter) {
 	if f.damaged {
 		return
 	}
-	f.counts[counter]--
-	f.countCopies[counter]--
+	f.counts[counter][0]--
+	f.counts[counter][1]--
 	if !f.isEmpty(floor{counter: counter, counterCopy: counter}) {
 		return
 	}
@@ -160,7 +159,7 @@ func (f *Floors) below(limit row.Version, at int) int {
 	if at >= len(f.lowest) || f.lowest[at].version.Version() >= limit {
 		return 0
 	}
-	return int(f.counts[f.lowest[at].counter]) + f.below(limit, 2*at+1) + f.below(limit, 2*at+2)
+	return int(f.counts[f.lowest[at].counter][0]) + f.below(limit, 2*at+1) + f.below(limit, 2*at+2)
 }
 
 type floorHeap []floor

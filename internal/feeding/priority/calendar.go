@@ -3,6 +3,8 @@ package priority
 import (
 	"math"
 	"unsafe"
+
+	"github.com/larkfeed/freshet/internal/storage/prefetch"
 )
 
 // calendar orders rows by a whole number, their key, and those with equal keys by arrival.
@@ -21,11 +23,19 @@ type calendar struct {
 	cursor int64 // latest-size < cursor <= latest, and the queues before it are empty
 
 	supply chunks
+	// arrivals are entries that have yet to be put in their queues; see settle. earliest is their lowest key.
+	arrivals []arrival
+	earliest int64
 	// entries counts the stale ones too.
 	entries int
 	// swept is the queue, counted back from the latest, that sweep is at. It has sweepLeft more entries to look at there.
 	swept     int64
 	sweepLeft int
+}
+
+type arrival struct {
+	ticket Ticket
+	key    int64
 }
 
 // keyed is the owner of a calendar.
@@ -65,7 +75,12 @@ func (c *calendar) add(ticket Ticket, key int64, rows int) {
 	if !c.isOlder(key) {
 		c.cursor = min(c.cursor, key)
 	}
-	c.queue(key).push(ticket, &c.supply)
+	if len(c.arrivals) == 0 || key < c.earliest {
+		c.earliest = key
+	}
+	if c.arrivals = append(c.arrivals, arrival{ticket, key}); len(c.arrivals) == prefetch.Batch {
+		c.settle()
+	}
 	c.entries++
 	const mostEntriesPerRow, few = 8, 4096
 	if c.entries > mostEntriesPerRow*rows+few {
@@ -73,10 +88,31 @@ func (c *calendar) add(ticket Ticket, key int64, rows int) {
 	}
 }
 
+// settle puts the arrivals in their queues. It must precede any look at a queue that one of them may belong in.
+// A queue and the end of its last chunk are seldom in the cache, so it asks for each of those for all arrivals together.
+func (c *calendar) settle() {
+	queues, ends := make([]*fifo, 0, prefetch.Batch), make([]*byte, 0, 2*prefetch.Batch)
+	for _, a := range c.arrivals {
+		queues = append(queues, c.queue(a.key))
+	}
+	prefetch.Each(queues, 1)
+	for _, queue := range queues {
+		ends = queue.appendEnd(ends, &c.supply)
+	}
+	prefetch.Each(ends, 1)
+	for i, a := range c.arrivals {
+		queues[i].push(a.ticket, &c.supply)
+	}
+	c.arrivals = c.arrivals[:0]
+}
+
+// awaits reports whether an arrival has a key up to the given one.
+func (c *calendar) awaits(key int64) bool { return len(c.arrivals) > 0 && c.earliest <= key }
+
 // advance makes a key the latest, and moves the queues that are then too early to the shared one.
 func (c *calendar) advance(key int64) {
 	for ; c.cursor <= min(c.latest, key-c.size); c.cursor++ {
-		c.older.takeAll(&c.queues[c.place(c.cursor)])
+		c.older.takeAll(&c.queues[c.place(c.cursor)], &c.supply)
 	}
 	if c.cursor > c.latest {
 		c.cursor = key
@@ -101,7 +137,7 @@ func (c *calendar) first() (ticket Ticket, found bool) {
 func (c *calendar) firstWithin(mostStale int) (ticket Ticket, key int64, found bool) {
 	for ; c.entries > 0 && mostStale > 0; mostStale-- {
 		key = c.firstKey()
-		head := c.queue(key).head
+		head := c.supply.at(c.queue(key).head)
 		c.lookAhead(head)
 		if ticket = head.tickets[head.from]; c.isLive(ticket, key) {
 			return ticket, key, true
@@ -113,11 +149,16 @@ func (c *calendar) firstWithin(mostStale int) (ticket Ticket, key int64, found b
 
 // firstKey returns the key of the first queue that has an entry. There must be one.
 func (c *calendar) firstKey() int64 {
+	if c.awaits(c.cursor) {
+		c.settle()
+	}
 	if !c.older.empty() {
 		return longAgo
 	}
 	for c.cursor < c.latest && c.queues[c.place(c.cursor)].empty() {
-		c.cursor++
+		if c.cursor++; c.awaits(c.cursor) {
+			c.settle()
+		}
 	}
 	return c.cursor
 }
@@ -143,6 +184,7 @@ func (c *calendar) dropFirst() {
 // It looks at a few entries, and puts those that are live back at the end of their queue.
 func (c *calendar) sweep() {
 	const looks = 8
+	c.settle()
 	for range looks {
 		key := c.latest - c.swept
 		queue := c.queue(key)
@@ -165,13 +207,14 @@ func (c *calendar) sweep() {
 func (c *calendar) clear() {
 	if c.entries > 0 {
 		clear(c.queues)
-		c.older, c.entries, c.supply.used = fifo{}, 0, 0
+		c.older, c.entries, c.supply, c.arrivals = fifo{}, 0, chunks{}, nil
 	}
 }
 
-func (c *calendar) memory() int64 {
-	if c.entries == 0 {
+// trim frees what has fallen out of use, and returns the size of the rest.
+func (c *calendar) trim() (bytes int64) {
+	if bytes = c.supply.trim(); c.entries == 0 {
 		return 0
 	}
-	return int64(c.supply.used+c.supply.spares)*chunkBytes + c.size*int64(unsafe.Sizeof(fifo{}))
+	return bytes + c.size*int64(unsafe.Sizeof(fifo{}))
 }

@@ -29,8 +29,10 @@ func TestRowsThatComeAndGoWithoutAPopLeaveLittleBehind(t *testing.T) {
 func TestABusyQueueNoticesThatItHasLostARow(t *testing.T) {
 	q := NewPlanner(target, bound).NewQueue(Priority).(*scheduler)
 	q.Put(0, 0, Item{})
-	q.deadlines.queue(0).head.tickets[0] ^= 1 << 20
-	q.turns.queue(0).head.tickets[0] ^= 1 << 20
+	for _, c := range []*calendar{&q.deadlines.calendar, &q.turns} {
+		c.settle()
+		c.supply.at(c.queue(0).head).tickets[0] ^= 1 << 20
+	}
 	for ticket := Ticket(1); ticket <= 2; ticket++ {
 		q.Put(time.Minute, ticket, Item{Ref: Ref{Slot: uint32(ticket)}, Born: time.Minute})
 	}

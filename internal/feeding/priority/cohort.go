@@ -25,19 +25,32 @@ func level(count float32) cohortID {
 	return cohortID(levelOfCount[int(count+0.5)])
 }
 
-// cohort is the waiting rows that look alike, and what has happened to such rows lately.
-type cohort struct {
+// cohort is what has lately happened to the waiting rows that look alike.
+type cohort struct{ writes, reads evidence }
+
+// roll is the part of a cohort that is used for each row. It is apart from the rest, so that a row meets one line of the cache.
+type roll struct {
+	// learned repeats the rates of the cohort's evidence.
+	learned rates
 	members int32
-	// waited is the targets that members have spent here since the last update, up to counted.
-	waited        float64
-	counted       tick
-	writes, reads evidence
+	// writes and reads are the members' events since the last update.
+	writes uint32
+	reads  float64
+	// joined is the sum of the members' times of joining, or of the last update if that was later, less the times at which some have left since.
+	// It may wrap around.
+	joined tick
 }
 
-func (c *cohort) change(now tick, members int32) {
-	c.waited += float64(c.members) * float64((now - c.counted).targets())
-	c.members += members
-	c.counted = now
+func (r *roll) change(now tick, members int32) {
+	r.members += members
+	r.joined += tick(members) * now
+}
+
+// takeWaited returns the targets that members have spent in the cohort since the last call.
+func (r *roll) takeWaited(now tick) float64 {
+	waited := tick(r.members)*now - r.joined
+	r.joined += waited
+	return float64(waited) / ticksInTarget
 }
 
 // evidence is some events, the time in which they could have happened, and the rate drawn from that.
@@ -63,17 +76,18 @@ func (e *evidence) estimate(prior float32, events float64) {
 type family []cohort
 
 // update has a cohort with few events lean on its family, and the family on its plain counts.
-func (f family) update(now tick, keep float64, listening bool, plain rates) {
+func (f family) update(rolls []roll, now tick, keep float64, listening bool, plain rates) {
 	const trustInPlain, trustInFamily = 6, 30
 	var writes, reads evidence
 	for i := range f {
-		c := &f[i]
-		c.change(now, 0)
-		c.writes.exposure += c.waited
+		c, r := &f[i], &rolls[i]
+		waited := r.takeWaited(now)
+		c.writes.exposure += waited
 		if listening {
-			c.reads.exposure += c.waited
+			c.reads.exposure += waited
 		}
-		c.waited = 0
+		c.writes.events, c.reads.events = c.writes.events+float64(r.writes), c.reads.events+r.reads
+		r.writes, r.reads = 0, 0
 		c.writes.fade(keep, &writes)
 		c.reads.fade(keep, &reads)
 	}
@@ -82,5 +96,6 @@ func (f family) update(now tick, keep float64, listening bool, plain rates) {
 	for i := range f {
 		f[i].writes.estimate(writes.rate, trustInFamily)
 		f[i].reads.estimate(reads.rate, trustInFamily)
+		rolls[i].learned = rates{writes: f[i].writes.rate, reads: f[i].reads.rate}
 	}
 }

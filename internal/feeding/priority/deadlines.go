@@ -91,6 +91,7 @@ func (d *deadlines) resize(born tick, change int64) {
 
 // hasLostRows reports whether some period has bytes and no entries, which only a flipped bit can bring about.
 func (d *deadlines) hasLostRows() bool {
+	d.settle()
 	for place := range d.queues {
 		if d.bytes[place] != 0 && d.queues[place].empty() {
 			return true
@@ -101,6 +102,7 @@ func (d *deadlines) hasLostRows() bool {
 
 // sample yields about so many rows, from each period by its bytes.
 func (d *deadlines) sample(rows int64) iter.Seq[Ticket] {
+	d.settle()
 	total := d.olderBytes
 	for _, bytes := range d.bytes {
 		total += bytes
@@ -116,7 +118,7 @@ func (d *deadlines) sample(rows int64) iter.Seq[Ticket] {
 			const looksPerRow = 16
 			wanted := rows * sum / max(total, 1)
 			looks := looksPerRow * (wanted - taken)
-			for ticket := range d.queue(period).all {
+			for ticket := range d.queue(period).all(&d.supply) {
 				if taken >= wanted || looks == 0 {
 					break
 				}

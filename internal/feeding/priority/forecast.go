@@ -16,8 +16,7 @@ type forecast struct {
 	History        // this receiver's
 
 	cohorts [levels * levels * stepClasses]cohort
-	// learned repeats the cohorts' rates, close enough together to stay in the cache.
-	learned [levels * levels * stepClasses]rates
+	rolls   [levels * levels * stepClasses]roll
 	updated tick
 	// informed: read rates are in use. Until then, and while a history is coming in, write rates stand in.
 	informed   bool
@@ -42,7 +41,7 @@ func (f *forecast) read(now tick, ref Ref, row *waiting, count float32) {
 	}
 	row.reads = f.reads.get(ref)
 	if row.cohort != noCohort {
-		f.cohorts[row.cohort].reads.events += float64(count)
+		f.rolls[row.cohort].reads += float64(count)
 	}
 }
 
@@ -61,7 +60,7 @@ func (f *forecast) recall(now tick, ref Ref, row *waiting, count float32, span t
 func (f *forecast) written(row *waiting, item *Item) {
 	row.writes = f.writes.get(item.Ref)
 	if row.cohort != noCohort {
-		f.cohorts[row.cohort].writes.events += 1 + float64(item.Skipped)
+		f.rolls[row.cohort].writes += 1 + uint32(item.Skipped)
 	}
 }
 
@@ -80,12 +79,12 @@ func (f *forecast) rates(now tick, row *waiting) rates {
 	writeLevel, readLevel := level(r.writes*f.writes.history(now)), level(r.reads*f.reads.history(listened))
 	f.enrol(now, row, (writeLevel*levels+readLevel)*stepClasses+cohortID(row.step))
 	if writeLevel != busy {
-		r.writes = f.learned[row.cohort].writes
+		r.writes = f.rolls[row.cohort].learned.writes
 	}
 	if !f.informed {
 		r.reads = r.writes
 	} else if readLevel != busy {
-		r.reads = f.learned[row.cohort].reads
+		r.reads = f.rolls[row.cohort].learned.reads
 	}
 	return r
 }
@@ -95,11 +94,11 @@ func (f *forecast) enrol(now tick, row *waiting, id cohortID) {
 		return
 	}
 	if row.cohort != noCohort {
-		f.cohorts[row.cohort].change(now, -1)
+		f.rolls[row.cohort].change(now, -1)
 	}
 	row.cohort = id
 	if id != noCohort {
-		f.cohorts[id].change(now, +1)
+		f.rolls[id].change(now, +1)
 	}
 }
 
@@ -108,7 +107,7 @@ func (f *forecast) inform(now tick) (changed bool) {
 	if informed := f.heard() && now >= f.recallEnds; informed != f.informed {
 		f.informed, f.updated, changed = informed, longAgo, true
 		for i := range f.cohorts {
-			f.cohorts[i].reads, f.learned[i].reads = evidence{}, 0
+			f.cohorts[i].reads, f.rolls[i].reads, f.rolls[i].learned.reads = evidence{}, 0, 0
 		}
 	}
 	return changed
@@ -126,10 +125,7 @@ func (f *forecast) update(now tick) (keep float64, updated bool) {
 	writeHistory, readHistory := f.writes.history(now), f.reads.history(f.listened(now))
 	for id := range levels * levels {
 		plain := rates{writes: countOfLevel[id/levels] / writeHistory, reads: countOfLevel[id%levels] / readHistory}
-		family(f.cohorts[id*stepClasses:][:stepClasses]).update(now, keep, listening, plain)
-	}
-	for i := range f.cohorts {
-		f.learned[i] = rates{writes: f.cohorts[i].writes.rate, reads: f.cohorts[i].reads.rate}
+		family(f.cohorts[id*stepClasses:][:stepClasses]).update(f.rolls[id*stepClasses:], now, keep, listening, plain)
 	}
 	return keep, true
 }

@@ -75,7 +75,7 @@ func (q *oldestFirst) Trim() (bytes int64) {
 	if q.count == 0 {
 		q.births.clear()
 	}
-	return q.rows.trim() + q.births.memory()
+	return q.rows.trim() + q.births.trim()
 }
 
 func (q *oldestFirst) Damaged() bool { return q.damaged }

@@ -210,7 +210,7 @@ func (q *scheduler) Trim() (bytes int64) {
 	if q.heatBuckets.count == 0 {
 		q.heatBuckets.clear()
 	}
-	return q.rows.trim() + q.turns.memory() + q.deadlines.memory() + q.heatBuckets.memory()
+	return q.rows.trim() + q.turns.trim() + q.deadlines.trim() + q.heatBuckets.trim()
 }
 
 func (q *scheduler) Damaged() bool { return q.damaged }

@@ -101,7 +101,7 @@ func (q *topK) Remove(ticket Ticket) {
 }
 
 func (q *topK) Trim() (bytes int64) {
-	return q.rows.trim() + q.lists[held].memory() + q.lists[selected].memory()
+	return q.rows.trim() + q.lists[held].trim() + q.lists[selected].trim()
 }
 
 // Damaged is never true, since this policy holds rows back for any time.

@@ -1,32 +1,36 @@
-package backlog
+package paged
 
 import (
 	"math/bits"
 )
 
-// numbers hands out the lowest number that is free. So the high ones that a
+// Numbers hands out the lowest number that is free. So the high ones that a
 // first load or a cut needed fall out of use, and their memory can be freed,
-// although the backlog of a full link is never empty.
-type numbers struct {
+// although the backlog of a full link is never empty. The zero value has none taken.
+type Numbers struct {
 	// taken has a bit for each number. Its last word is not zero.
 	taken []uint64
 	// full has a bit for each word of taken that has no zero, and firstRoomy is
 	// at or below the first of its own words that has one.
 	full       []uint64
 	firstRoomy int
-	// count is how many are taken.
-	count     uint32
-	recentEnd uint32
+	count      uint32
+	recentEnd  uint32
 }
 
-// end is above every number that is taken.
-func (n *numbers) end() uint32 { return uint32(64 * len(n.taken)) }
+// End is above every number that is taken.
+func (n *Numbers) End() uint32 { return uint32(64 * len(n.taken)) }
 
-func (n *numbers) isTaken(number uint32) bool {
-	return number < n.end() && n.taken[number/64]>>(number%64)&1 == 1
+// Count returns how many numbers are taken.
+func (n *Numbers) Count() uint32 { return n.count }
+
+// IsTaken reports whether a number has been handed out, and not released.
+func (n *Numbers) IsTaken(number uint32) bool {
+	return number < n.End() && n.taken[number/64]>>(number%64)&1 == 1
 }
 
-func (n *numbers) take() uint32 {
+// Take returns the lowest number that is free.
+func (n *Numbers) Take() uint32 {
 	for n.firstRoomy < len(n.full) && ^n.full[n.firstRoomy] == 0 {
 		n.firstRoomy++
 	}
@@ -48,8 +52,8 @@ func (n *numbers) take() uint32 {
 	return number
 }
 
-// appendUpcoming appends what the next so many calls of take will return.
-func (n *numbers) appendUpcoming(upcoming []uint32, count int) []uint32 {
+// AppendUpcoming appends what the next so many calls of Take will return.
+func (n *Numbers) AppendUpcoming(upcoming []uint32, count int) []uint32 {
 	for i := n.firstRoomy; count > 0; i++ {
 		for roomy := ^wordAt(n.full, i); roomy != 0 && count > 0; roomy &= roomy - 1 {
 			word := 64*i + bits.TrailingZeros64(roomy)
@@ -70,7 +74,8 @@ func wordAt(words []uint64, i int) uint64 {
 	return words[i]
 }
 
-func (n *numbers) release(number uint32) {
+// Release frees a number that is taken.
+func (n *Numbers) Release(number uint32) {
 	n.count--
 	word := int(number / 64)
 	n.taken[word] &^= 1 << (number % 64)
@@ -81,8 +86,8 @@ func (n *numbers) release(number uint32) {
 	}
 }
 
-// takeRecentEnd returns a number above all that are taken, or have been handed out since the last call.
-func (n *numbers) takeRecentEnd() uint32 {
+// TakeRecentEnd returns a number above all that are taken, or have been handed out since the last call.
+func (n *Numbers) TakeRecentEnd() uint32 {
 	end := n.recentEnd
 	if words := len(n.taken); words > 0 {
 		end = max(end, uint32(64*(words-1)+bits.Len64(n.taken[words-1])))
