@@ -1,6 +1,9 @@
 package priority
 
 import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
@@ -40,5 +43,48 @@ func TestABusyQueueNoticesThatItHasLostARow(t *testing.T) {
 	q.Trim()
 	if !q.Damaged() {
 		t.Error("a row that would never be sent goes unnoticed")
+	}
+}
+
+// keys is the owner of a calendar in which each ticket is filed once.
+type keys []int64
+
+func (k *keys) key(ticket Ticket) (int64, bool) { return (*k)[ticket], true }
+func (k *keys) Prefetch([]Ticket)               {}
+
+func TestACalendarKeepsItsOrderHoweverAddsAndTakesAlternate(t *testing.T) {
+	random, owner := rand.New(rand.NewPCG(1, 2)), new(keys)
+	c := newCalendar(owner, 64)
+	var waiting []Ticket
+	for range 2000 {
+		for range random.IntN(1 << random.IntN(8)) {
+			ticket := Ticket(len(*owner))
+			*owner, waiting = append(*owner, random.Int64N(64)), append(waiting, ticket)
+			c.add(ticket, (*owner)[ticket], len(waiting))
+		}
+		slices.SortStableFunc(waiting, func(a, b Ticket) int { return cmp.Compare((*owner)[a], (*owner)[b]) })
+		for range min(random.IntN(1<<random.IntN(8)), len(waiting)) {
+			if ticket, _ := c.first(); ticket != waiting[0] {
+				t.Fatalf("row %d with key %d came before row %d with key %d", ticket, (*owner)[ticket], waiting[0], (*owner)[waiting[0]])
+			}
+			c.dropFirst()
+			waiting = waiting[1:]
+		}
+		c.trim()
+	}
+}
+
+func TestACalendarThatNeverEmptiesGivesBackTheMemoryOfABurst(t *testing.T) {
+	const burst, steady = 100_000, 100
+	owner := make(keys, 2*burst)
+	c := newCalendar(&owner, 1)
+	for ticket := range Ticket(2 * burst) {
+		c.add(ticket, 0, burst)
+		for ticket >= burst && c.entries > steady {
+			c.dropFirst()
+		}
+	}
+	if c.trim(); c.trim() > 16<<10 {
+		t.Errorf("%d rows take %d bytes", steady, c.trim())
 	}
 }
