@@ -414,7 +414,7 @@ func (v *findings) checkFailover() {
 	}
 }
 
-// denied says whether a host refused a partition during the lookup. Of a Python Reader's refusals there is only the text, which names one.
+// denied says whether a host refused a partition during the lookup. If the record has no refusal in full, the error's text may name one.
 func (f Failure) denied(host string, p int) bool {
 	if f.Denials == nil {
 		return strings.Contains(f.Err, fmt.Sprintf("host %s is not ready: partition %d ", host, p))

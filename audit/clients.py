@@ -70,6 +70,8 @@ def lookup(call):
         tables = reader.lookup_many(ids) if len(ids) > 1 else {table: reader.lookup(table, ids[table]) for table in ids}
     except freshet.UnansweredError as error:
         tables, outcome["Err"] = error.tables, "; ".join(map(str, error.failures))
+        refusals = [failure for failure in error.failures if "is not ready: partition " in str(failure)]
+        outcome["Refusals"] = [{"Host": each.host, "ReadyPartitions": each.ready_partitions} for each in refusals]
     return outcome | {"Tables": {table: columns(rows) for table, rows in tables.items()}}
 
 

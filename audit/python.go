@@ -52,6 +52,27 @@ type pythonOutcome struct {
 	Tables             map[string]pythonRows
 	Err                string
 	Fenced, Unexpected bool
+	Refusals           []pythonRefusal
+}
+
+// pythonRefusal is what a NotReadyError says of a host's refusal.
+type pythonRefusal struct {
+	Host            string
+	ReadyPartitions []uint32
+}
+
+// denials returns the refusals of a lookup in full, or nil if there was none.
+func (o pythonOutcome) denials() (denials []Denial) {
+	for _, refusal := range o.Refusals {
+		denial := Denial{Host: refusal.Host}
+		for p := range partitions {
+			if !slices.Contains(refusal.ReadyPartitions, uint32(p)) {
+				denial.Partitions = append(denial.Partitions, p)
+			}
+		}
+		denials = append(denials, denial)
+	}
+	return denials
 }
 
 // pythonRows is one table's part of the answer to a lookup.
@@ -219,7 +240,7 @@ func (r *run) pythonReader(site int, timeout time.Duration) (lookUp func(...quer
 			record.Answers = append(record.Answers, answers...)
 			if outcome.Err != "" || len(missing) > 0 {
 				slices.Sort(missing)
-				record.Failures = append(record.Failures, Failure{sites[site], sent, got, slices.Compact(missing), "in Python: " + outcome.Err, nil})
+				record.Failures = append(record.Failures, Failure{sites[site], sent, got, slices.Compact(missing), "in Python: " + outcome.Err, outcome.denials()})
 			}
 		})
 	}

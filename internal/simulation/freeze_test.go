@@ -34,11 +34,14 @@ func (w *world) clockForProof(n *node, asOf time.Duration) time.Duration {
 	}
 	jumpOf := func(caller *freeze.Clock) time.Duration {
 		freezes, reading := n.replica.Freezes(), w.wall()+n.callersError
+		freezes.TickIfStepped(w.clock(n))
 		jump, doubt := freezes.ForCaller(caller, w.clock(n), reading), freezes.Doubt(caller, w.clock(n), reading)
-		if asOf > doubt.SeenAt {
-			return jump.By
+		for _, doubt := range []freeze.Jump{doubt, freezes.SharedStep()} {
+			if asOf <= doubt.SeenAt {
+				jump.By = max(jump.By, doubt.By)
+			}
 		}
-		return max(jump.By, doubt.By)
+		return jump.By
 	}
 	return w.clock(n) + min(jumpOf(new(freeze.Clock)), jumpOf(n.caller))
 }

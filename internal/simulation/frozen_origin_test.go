@@ -139,12 +139,49 @@ func TestANodeThatWasFrozenWithItsCallersTooServesNoOldRows(t *testing.T) {
 	eachWithWallClocks(t, wholeFreeze{alsoFrozen: []string{"east-relay-0", "east-relay-1"}, callersFrozen: true}.play)
 }
 
-// The nodes hear just what they would if their wall clocks had been stepped wrongly, with no freeze. They serve through that by choice.
+// Only the steps of the nodes' wall clocks show the freeze.
 func TestANodeWhoseClockIsSetRightAfterAFreezeServesAFrozenCallerNoOldRows(t *testing.T) {
-	if knownbug.StillFails(t, "stale") {
-		return
+	relays, all := []string{"east-relay-0", "east-relay-1"}, []string{"east-relay-0", "east-relay-1", "east-host-0"}
+	for name, each := range map[string]wholeFreeze{
+		"the relays":                      {alsoFrozen: relays},
+		"a host too":                      {alsoFrozen: all},
+		"the same, and a relay restarts":  {alsoFrozen: all, restarted: relays[:1]},
+		"the same, and both restart":      {alsoFrozen: all, restarted: relays},
+		"the same, and the host restarts": {alsoFrozen: all, restarted: all[2:]},
+	} {
+		each.callersFrozen, each.setRight = true, true
+		t.Run(name, func(t *testing.T) { eachWithWallClocks(t, each.play) })
 	}
-	eachWithWallClocks(t, wholeFreeze{alsoFrozen: []string{"east-relay-0", "east-relay-1"}, callersFrozen: true, setRight: true}.play)
+}
+
+// With no freeze, only a step of both sites' clocks while the region is behind can cost a node its readiness.
+func TestAStepOfWallClocksWithNoFreezeCostsNoReadiness(t *testing.T) {
+	for name, each := range map[string]struct {
+		stepped []replica.Role
+		behind  bool
+	}{
+		"the origin's, in a region that is behind": {[]replica.Role{replica.Origin}, true},
+		"the region's, while it is behind":         {[]replica.Role{replica.Relay, replica.Host}, true},
+		"all, in a region that keeps up":           {[]replica.Role{replica.Origin, replica.Relay, replica.Host}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachWithWallClocks(t, func(w *world) {
+				if each.behind {
+					w.rate = min(w.rate, 4000)
+					w.publish(w.rows)
+					w.run(time.Second)
+				}
+				for _, n := range w.withRole(each.stepped...) {
+					n.wallError = time.Hour
+				}
+				w.run(target/2, func() {
+					for _, n := range w.withRole(replica.Relay, replica.Host) {
+						w.expectReady(n)
+					}
+				})
+			})
+		})
+	}
 }
 
 // The region is behind, so a doubt would last. Neither its own clocks nor the origin's can raise one alone.

@@ -18,6 +18,7 @@
 // A node may also be frozen together with all its senders, or have none, as on the origin. So a sender dates its marks
 // by each receiver's clock too, for that receiver alone (receivers.go). If that receiver was frozen too, only a
 // caller's clock is left. So what that has gained also counts against every older proof, whatever marks have come since (doubt.go).
+// So does a step that the node's wall clock shares with the origin's, as NTP makes after a freeze of the callers too (shared_step.go).
 //
 // journal/frozen-clocks.md has the other designs, and what this one leaves open.
 package freeze
@@ -60,7 +61,7 @@ type Options struct {
 }
 
 // Detector watches one node's clock. It is safe for concurrent use.
-// Tick, GiveUp, Epoch, MetAt and ObserveSender may wait for AgeProofs. The other methods may be called under a copy's lock.
+// Tick, TickIfStepped, GiveUp, Epoch, MetAt and ObserveSender may wait for AgeProofs. The other methods may be called under a copy's lock.
 type Detector struct {
 	options   Options
 	tolerance time.Duration
@@ -81,12 +82,15 @@ type Detector struct {
 	usualOffset duration
 	// clusterBaseline is that of the cluster's wall clocks, with which a new caller's is compared; see doubt.go.
 	clusterBaseline baseline
+	shared          sharedStep
 	// ownJump is what the node's wall clock showed at the last tick, and senderJump what a sender's shows; see senders.go.
 	ownJump, senderJump duration
 	// steppedJump is the largest step that the wall clock of a running relay showed at the last tick.
 	steppedJump duration
 	// overdueJump is the largest of those, once one has lasted for ProofTimeout or the node is cut off. A lookup may then give up on any.
 	overdueJump duration
+	// leadAtTick is how far the node's wall clock was ahead of its boot clock at the last tick.
+	leadAtTick duration
 	// lead is nil until the node has heard the origin.
 	lead atomic.Pointer[Lead]
 
@@ -130,7 +134,15 @@ func (d *Detector) Tick(now time.Duration) {
 	d.tick(now)
 }
 
+// TickIfStepped is for a lookup, which may come between a step of the node's wall clock and the next tick. now must have just been read.
+func (d *Detector) TickIfStepped(now time.Duration) {
+	if d.options.Wall()-now > d.leadAtTick.load()+d.tolerance {
+		d.Tick(now)
+	}
+}
+
 func (d *Detector) tick(now time.Duration) {
+	defer d.leadAtTick.store(d.options.Wall() - now)
 	d.pauses.tick(now)
 	d.believeUncontradicted(now)
 	jump := d.readOwn(now)
@@ -142,13 +154,14 @@ func (d *Detector) tick(now time.Duration) {
 	d.usualOffset.store(d.medianOffset(now))
 	d.chooseLead(now)
 	d.followCluster(now)
+	d.followSharedStep(now)
 
 	stepped := d.largestStep(now)
 	d.steppedJump.store(stepped.By)
 
 	var largest, overdue time.Duration
 	noMarkComes := d.cutOff(now)
-	for _, jump := range []Jump{jump, stepped, {By: d.senderJump.load(), SeenAt: d.senderJumpAt}} {
+	for _, jump := range []Jump{jump, stepped, d.SharedStep(), {By: d.senderJump.load(), SeenAt: d.senderJumpAt}} {
 		largest = max(largest, jump.By)
 		noMarkComes = noMarkComes || jump.By > 0 && jump.Overdue(now)
 	}
@@ -244,16 +257,14 @@ func (d *Detector) GiveUp(jump Jump, now time.Duration, someAreFresh bool) bool 
 func (d *Detector) cutOff(now time.Duration) bool { return d.CheckedAt() < now-ProofTimeout }
 
 // ForReadiness returns what to add to the age of the node's proofs when it says whether it is ready.
-// A step of a wall clock does not show here, unless the origin is out of reach.
+// A step of a wall clock does not show here, unless the origin is out of reach, or shares the step while the node is behind.
 func (d *Detector) ForReadiness() time.Duration { return d.overdueJump.load() }
 
 // ForCaller returns what to add to the age of the node's proofs in an answer to a caller,
-// given a reading of its wall clock that has just arrived. A reading of zero is none.
+// given a reading of its wall clock that has just arrived. A reading of zero is none. TickIfStepped must come first.
 func (d *Detector) ForCaller(clock *Clock, now, reading time.Duration) Jump {
 	var theirs Jump
-	if reading == 0 {
-		theirs = d.readOwn(now) // the lookup may come before the first tick after a freeze
-	} else if !d.waitedForPause(clock, now, reading) {
+	if reading != 0 && !d.waitedForPause(clock, now, reading) {
 		theirs = d.Observe(clock, now, reading)
 	}
 	ours := Jump{By: max(d.ownJump.load(), d.senderJump.load(), d.steppedJump.load()), SeenAt: now}

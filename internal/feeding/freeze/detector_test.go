@@ -90,6 +90,7 @@ func TestAWrongCallerCostsItselfOneMarkAndHidesNoFreeze(t *testing.T) {
 func TestAStepOfTheOwnClockShowsInReadinessOnlyIfNoMarkComes(t *testing.T) {
 	m := newMachine(t)
 	m.wall += time.Hour
+	m.TickIfStepped(m.boot)
 	if jump := m.ForCaller(new(Clock), m.boot, 0); jump.By != time.Hour {
 		t.Errorf("before any tick, a caller with no clock has a jump of %v", jump.By)
 	}

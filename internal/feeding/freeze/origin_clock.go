@@ -54,6 +54,7 @@ func (d *Detector) originShowsNoJump(s *sender, reading Reading) bool {
 	if !reading.Lead.Known() {
 		return false
 	}
+	s.originLead = reading.Wall - reading.Lead.Most - reading.Before
 	after := reading.After
 	if after != frontier.Never {
 		after -= reading.Lead.Slack

@@ -40,6 +40,8 @@ type sender struct {
 	// ourLead is over its wall clock, if it is an origin node's. originWall is the origin's, as it passes that on; see origin_clock.go.
 	ourLead    Lead
 	originWall Clock
+	// originLead is the least that the origin's wall clock led this node's boot clock by, when it last passed that on.
+	originLead time.Duration
 	// metAfter is for ObserveSender to return.
 	metAfter time.Duration
 	// step is the jump that its wall clock last showed, if it is a relay's that was known before.
@@ -110,6 +112,7 @@ func (d *Detector) ObserveSender(epoch Epoch, reading Reading) (metAfter time.Du
 		d.measureLead(s, reading)
 		return frontier.Never
 	}
+	d.followSharedStep(now)
 	return s.metAfter
 }
 

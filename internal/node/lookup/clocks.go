@@ -32,16 +32,19 @@ func (s *Service) clockFor(ctx context.Context, arrived time.Duration, callerMic
 		return callClock{}, s.Refuse(s.waiting())
 	}
 	freezes := held.Freezes()
+	freezes.TickIfStepped(clock.Now())
 	caller, reading := port.CallerClock(ctx), freeze.Micros(callerMicros)
 	jump, doubt := freezes.ForCaller(caller, arrived, reading), freezes.Doubt(caller, arrived, reading)
-	if jump.By == 0 && doubt.By == 0 {
+	if jump.By == 0 && doubt.By == 0 && freezes.SharedStep().By == 0 {
 		return callClock{}, nil
 	}
 	model, read := held.ModelOf(table), partitionsRead(held)
 	for now := arrived; ; now = clock.Now() {
 		counted := jump
-		if doubt.By > jump.By && held.HasProofUpTo(doubt.SeenAt, model, read) {
-			counted = doubt
+		for _, doubt := range []freeze.Jump{doubt, freezes.SharedStep()} { // the step may come or go while the call waits
+			if doubt.By > counted.By && held.HasProofUpTo(doubt.SeenAt, model, read) {
+				counted = doubt
+			}
 		}
 		fresh, doubtful := held.SortByJump(now, model, read, counted.By)
 		if len(doubtful) == 0 {

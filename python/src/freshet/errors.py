@@ -1,5 +1,7 @@
 """What can go wrong. A mistake in the arguments is a ValueError or a TypeError, and a deadline a TimeoutError."""
 
+from collections.abc import Sequence
+
 import grpc
 
 
@@ -47,12 +49,14 @@ class RolledBackError(FreshetError):
 class NotReadyError(FreshetError):
     """A host cannot prove that its rows are within the bound. It passes once the host has caught up."""
 
-    def __init__(self, host: str, reason: str, age: float) -> None:
-        super().__init__(host, reason, age)
+    def __init__(self, host: str, reason: str, age: float, ready_partitions: Sequence[int] = ()) -> None:
+        super().__init__(host, reason, age, ready_partitions)
         self.host = printable(host)
         self.reason = printable(reason)
         #: How many seconds behind the host may be, or zero if it cannot tell.
         self.age = age
+        #: The partitions that the host could answer for. It refused all others, though the reason is that of only one.
+        self.ready_partitions = tuple(ready_partitions)
 
     def __str__(self) -> str:
         return f"host {self.host} is not ready: {self.reason}"

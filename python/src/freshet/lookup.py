@@ -424,7 +424,8 @@ class Lookup:
             if dead and not request.was_silent:
                 self._found_dead.add(host)
             if refusal:
-                self.failures.append(NotReadyError(refusal.host, refusal.reason, refusal.age.ToMicroseconds() / 1e6))
+                age = refusal.age.ToMicroseconds() / 1e6
+                self.failures.append(NotReadyError(refusal.host, refusal.reason, age, ready))
                 self._ask_again_for_what_is_ready(request, ready)
             else:
                 self.failures.append(FreshetError(f"host {host.node.address}: {error}"))

@@ -43,11 +43,14 @@ def test_a_lookup_gets_every_row_that_some_host_can_answer_for(reader, ready, an
     servers, hosts = zip(*(serve(table, each, answer_of_zeros) for each in ready), strict=True)
     rows = Results([(table, ids)])
     routes = Routes({"users": table}, [hosts], np.zeros(PARTITIONS, np.uint16))
-    Lookup(rows, routes, HedgeDelay(0.02)).run(time.monotonic() + 60)
+    lookup = Lookup(rows, routes, HedgeDelay(0.02))
+    lookup.run(time.monotonic() + 60)
     for server, host in zip(servers, hosts, strict=True):
         host.node.close()
         server.stop(None).wait()
     assert (rows.answered == np.isin(table.partitions(ids, PARTITIONS), np.concatenate(ready))).all()
+    assert {failure.ready_partitions for failure in lookup.failures} <= set(map(tuple, ready))
+    assert lookup.failures
 
 
 def test_false_listings_do_not_crowd_out_a_host_that_has_answered(reader, answer_of_zeros):
