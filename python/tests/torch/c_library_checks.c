@@ -169,6 +169,22 @@ static void stalled(void) {
   CHECK(!memcmp(&c, &cancelled, sizeof c));
 }
 
+/* The cluster has a bound of a few seconds, so on a busy machine any call may have to be repeated. */
+static void expired(void) {
+  const int64_t shape[] = {1, 1};
+  const freshet_tower tower = {"tower", &(freshet_tensor){.name = "weight", .shape = shape, .rank = 2}, 1};
+  freshet_reader loaded, next;
+  columns c;
+  freshet_buffers b = buffers_of(&c);
+  float weight;
+  alarm(120);
+  while (freshet_load(reader, &(freshet_model){&tower, 1, NULL, 0}, WAIT, &loaded, &error)) usleep(50000);
+  while (!freshet_lookup(loaded, &users, 1, &b, WAIT, &error) || !strstr(error.message, "the towers may")) usleep(50000);
+  CHECK(!memcmp(c.answered, "\0\0\0", 3));
+  EXPECT(UNAVAILABLE, freshet_read_tensor(loaded, "tower", "weight", &weight, 1, &error));
+  while (freshet_refresh(loaded, WAIT, &next, &error) || freshet_lookup(next, &users, 1, &b, WAIT, &error)) usleep(50000);
+}
+
 static void forked(void) {
   columns c;
   freshet_buffers b = buffers_of(&c);
@@ -193,6 +209,7 @@ int main(int count, char **arguments) {
   RUN(towers);
   RUN(threads);
   RUN(stalled);
+  RUN(expired);
   RUN(forked);
   return 2;
 }

@@ -136,6 +136,13 @@ def test_a_cancelled_call_returns_while_its_host_is_stalled_and_writes_nothing_l
         assert program.wait() == 0
 
 
+def test_a_loaded_reader_that_is_not_refreshed_refuses_at_the_bound(programs):
+    with Cluster(TABLES, settings={"staleness": {"target": "2s", "bound": "6s"}}) as cluster:
+        with Publisher(cluster.origin_addresses, "trainer") as publisher:
+            freshet.torch.attach(publisher, [], {"tower": nn.Linear(1, 1, bias=False)}).close()
+        subprocess.run([programs / "checks", "expired", cluster.relay_addresses[0], ""], check=True)
+
+
 class Ranker:
     def __init__(self, programs, cluster, log):
         self.command, self.log, self.process = [programs / "ranker", *arguments_for(cluster)], log, None
