@@ -114,6 +114,19 @@ func TestTheJournalListsEveryEntry(t *testing.T) {
 	}
 }
 
+// A bug that the journal's index calls open has a known issue, which links to its file or shares a test with it.
+func TestTheOpenBugsAreKnownIssues(t *testing.T) {
+	documents := read(t, ".md")
+	issues := documents["docs/known-issues.md"]
+	for _, bug := range find(`(?m)\]\(([^)]+)\) \((?:open|fixed in part)\)$`, documents["journal/bugs/README.md"]) {
+		tests := find("`((?:Test|test_)\\w+)`", documents["journal/bugs/"+bug])
+		sharesATest := slices.ContainsFunc(tests, func(test string) bool { return strings.Contains(issues, "`"+test+"`") })
+		if !sharesATest && !slices.Contains(links(issues), "../journal/bugs/"+bug) {
+			t.Errorf("journal/bugs/README.md calls %s open, but no known issue links to it or names one of its tests: if it is fixed, remove the mark", bug)
+		}
+	}
+}
+
 // The first section of the known issues has a heading for each bug that loses data, gives a wrong answer or helps an attacker.
 func TestTheReadmeNamesEverySeriousIssue(t *testing.T) {
 	documents := read(t, ".md")

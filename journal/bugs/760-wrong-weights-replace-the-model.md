@@ -6,3 +6,4 @@
 - **A rollback into an earlier run** left the later run's hash. That is [785](785-seed-after-a-rollback-into-its-run.md).
 - **Tests.** In `test_restarts.py`: `test_a_checkpoint_of_another_run_is_refused`, `test_a_fixed_seed_is_refused_after_a_resize`, `test_a_fixed_seed_is_refused_after_steps_before_attach`. All of `test_runs_and_seeds.py`.
   `test_the_first_weights_of_a_fixed_seed_are_refused_also_from_a_checkpoint` replaces a test which expected that checkpoint to be accepted.
+- **Expected to fail:** `test_a_checkpoint_of_another_run_from_the_same_first_weights_is_refused` and `test_a_seed_is_refused_though_the_first_mirror_had_a_copied_checkpoint`.

@@ -1,6 +1,6 @@
 # A salvage can prove a receipt by a fork that the log never saw
 
-**Fixed.** It was what was left of [735](735-other-future-proves-a-receipt.md), and took two disasters. The first is outside the promises.
+**Fixed in part.** It was what was left of [735](735-other-future-proves-a-receipt.md), and took two disasters. The first is outside the promises.
 
 - **How it showed.** Running origin machines are rolled back into a load, and go on in the same term. Before any override has renamed that term, the origin also loses this second future, as to a backup from before the load's end.
   A region that followed only the second future is salvaged. The log has neither future, so it could not see the fork, and the salvage proved the receipt by its term. A salvage into a new cluster compared only versions.

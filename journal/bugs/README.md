@@ -2,6 +2,9 @@
 
 One file each. Those with a number were found by reviews of the promises, and the rest along the way.
 
+**A bug with no mark here is fixed.** One that is marked *open* or *fixed in part* is among the [known issues](../../docs/known-issues.md), and a test holds this list to that.
+Each file tells its story as it stood when it was written, so it may call a test "expected to fail" that passes today. Where a file and this list differ, trust the list.
+
 - 1: [Part of a mass delete never reached a region](01-lost-deletes.md)
 - 2: [A mirror that was left wrote old weights over later rows](02-left-mirror-overwrites.md)
 - 3: [Trained rows were never published, while `flush` succeeded](03-unpublished-rows.md)
@@ -85,7 +88,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 80: [Siblings that were cut only from each other both refused](80-siblings-cut-apart.md)
 - 81: [A region with narrow rows took over 40 minutes to recover from a cut of 30](81-narrow-rows-recover-slowly.md)
 - 82: [With a narrow way back, a region took minutes to catch up](82-narrow-way-back.md)
-- 83: [With large dense layers, a region refuses though its link has room](83-large-layers.md) (fixed in part)
+- 83: [With large dense layers, a region refuses though its link has room](83-large-layers.md) (what remains is bug 263)
 - 101: [Going back to an export from during a load deletes most of the live release](101-export-during-a-load.md)
 - 102: [An import into a release takes another release's table](102-import-takes-another-releases-table.md)
 - 103: [Salvaging one model with an export deletes another model's rows](103-salvage-deletes-another-model.md)
@@ -113,7 +116,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 128: [After `resume` on old disks, a host goes backward](128-resume-lets-a-host-go-backward.md)
 - 129: [Publishes went on beside a host that was known to be ahead](129-publishes-beside-a-host-that-is-ahead.md)
 - 130: [An origin node that is frozen with its clock breaks the bound](130-frozen-origin-node.md) (fixed in part)
-- 131: [A running machine that is rolled back loses publishes unseen](131-rolled-back-while-running.md) (fixed in part)
+- 131: [A running machine that is rolled back loses publishes unseen](131-rolled-back-while-running.md) (what remains is outside the fault model)
 - 132: [`replace` gave seats to a node that was down, and hung](132-seats-for-a-node-that-is-down.md)
 - 133: [`verify` may never end](133-verify-never-ends.md)
 - 134: [A group can wait again after a good `resume`](134-waits-again-after-a-resume.md) (fixed in part)
@@ -220,7 +223,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 259: [In a mesh, a model with a short bound stays on a slow link](259-short-bound-stays-on-a-slow-link.md)
 - 260: [A busy layer keeps a host's rows past the bound](260-busy-layer-starves-a-host.md)
 - 261: [Healthy hosts of a mesh refuse](261-healthy-hosts-of-a-mesh-refuse.md) (fixed in part)
-- 262: [With a narrow way back, a region refuses after faults until the writes stop](262-narrow-way-back.md) (fixed in part)
+- 262: [With a narrow way back, a region refuses after faults until the writes stop](262-narrow-way-back.md) (what remains is "With a narrow way back, regions can still refuse for minutes")
 - 263: [A mesh with large layers refuses after faults until the writes stop](263-mesh-with-large-layers.md) (fixed in part)
 - 264: [A mesh refuses while a region changes its relays](264-mesh-refuses-during-a-change-of-relays.md)
 - 265: [Short of `feeds.memory`, restarting both relays makes hosts refuse](265-restarts-short-of-feeds-memory.md) (open)
@@ -365,9 +368,9 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 480: [One slow clock in a cold start makes every earlier restore point unfit](480-slow-clock-in-a-cold-start.md)
 - 481: [In a new cluster, `--doubtful rebase` lets an older salvage overwrite a newer](481-older-salvage-in-a-new-cluster.md)
 - 492: [A rollback waits for a region that has returned past the bound](492-rollback-behind-a-returned-region.md)
-- 493: [New kinds of entry kept the old Raft protocol](493-new-entries-under-an-old-protocol.md)
+- 493: [New kinds of entry kept the old Raft protocol](493-new-entries-under-an-old-protocol.md) (ruled out)
 - 494: [An export of a moment in the first import counts as whole](494-export-of-a-moment-in-the-first-import.md)
-- 495: [A stored salvage entry became malformed](495-stored-salvage-entry.md)
+- 495: [A stored salvage entry became malformed](495-stored-salvage-entry.md) (ruled out)
 - 502: [A rollback into an overwriting import goes live as a mix](502-rollback-into-an-overwriting-import.md)
 - 503: [A region that is put back serves a release that was withdrawn from all regions](503-region-put-back-after-a-promotion.md)
 - 504: [A lost second completion that comes back after `reopen` is believed](504-late-second-completion.md)
@@ -465,7 +468,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 760: [A trainer with the wrong weights replaced the live model](760-wrong-weights-replace-the-model.md) (fixed in part)
 - 761: [Noise on rows that no step had trained was published](761-noise-on-untrained-rows.md)
 - 765: [An override could begin an era past the last](765-override-past-the-last-era.md)
-- 766: [A salvage can prove a receipt by a fork that the log never saw](766-fork-that-the-log-never-saw.md)
+- 766: [A salvage can prove a receipt by a fork that the log never saw](766-fork-that-the-log-never-saw.md) (fixed in part)
 - 775: [A table passed for whole beside a slower import under another writer](775-whole-beside-a-slower-import.md)
 - 776: [A restore that was killed before its switch left `base` served](776-killed-restore-leaves-base-live.md)
 - 777: [A table is whole after the first of several imports in turn](777-first-of-several-imports.md) (open)
@@ -474,7 +477,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 787: [An export of a moment, and a salvage, left a table's options out](787-export-of-a-moment-drops-options.md)
 - 788: [A rescue served a backup's rows under a lost model's options](788-lost-options-on-a-backups-rows.md)
 - 789: [An import went on over the rows of a mirror with `initial=False`](789-import-goes-on-beside-a-lazy-mirror.md)
-- 800: [Deleted rows keep their memory on relays and origin nodes](800-deleted-rows-keep-their-memory.md)
+- 800: [Deleted rows keep their memory on relays and origin nodes](800-deleted-rows-keep-their-memory.md) (fixed in part)
 - 830: [A link's receive buffer doubled each time that it was released](830-receive-buffer-doubled.md)
 - 880: [A relay replayed its log past its memory limit](880-replay-past-the-memory-limit.md)
 - 881: [A full host kept a retired release](881-full-copy-hears-of-no-drop.md)
@@ -536,7 +539,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - [A fenced trainer's publish came back by an override, or by a salvage](fenced-tail-after-an-override.md)
 - [A fenced trainer's last publish came back with an old leader's folder](fenced-tail-comes-back.md)
 - [The steps after a restore skipped the only copies, and then deleted them](first-rows-in-no-file.md)
-- [A refused client's first try is in no budget](first-try-of-a-refused-client.md) (fixed in part)
+- [A refused client's first try is in no budget](first-try-of-a-refused-client.md) (what remains is outside the fault model)
 - [One flipped bit in a host's bound let it serve past the bound](flipped-bound.md)
 - [One flipped bit in a relay's highest mark stopped its region for good](flipped-claim.md)
 - [A ping that flipped on its way made a mark look newer](flipped-ping.md)
@@ -566,7 +569,6 @@ One file each. Those with a number were found by reviews of the promises, and th
 - [A host's hint could move a Python reader to another cluster](hint-chooses-the-cluster.md)
 - [A plain host that crashes before it has saved loses the last copy](host-crashes-before-its-save.md) (open)
 - [A host that was moved to another region took its clients backward](host-moved-to-another-region.md)
-- [A plain host that crashes before it has saved loses the last copy](host-crashes-before-its-save.md) (outside the fault model)
 - [A host that was moved to another region took its clients backward](host-moved-to-another-region.md)
 - [A host stayed for long with relays that had been replaced](host-stays-with-replaced-relays.md)
 - [A plain host served callers of another site, outside the budget](hosts-refuse-no-other-site.md)
