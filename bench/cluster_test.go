@@ -95,7 +95,7 @@ func load(b *testing.B, p plan) *cluster {
 	return c
 }
 
-// begin does as `freshet init`, unless the program that is measured is from before that command.
+// begin does as `freshet init`.
 func (c *cluster) begin() {
 	ctx, cancel := context.WithTimeout(c.b.Context(), waitTimeout)
 	defer cancel()
@@ -103,9 +103,6 @@ func (c *cluster) begin() {
 		attempt, cancel := context.WithTimeout(ctx, 5*time.Second)
 		defer cancel()
 		_, err := client.Init(attempt, local.Addresses(c.Origins), client.InitOptions{}, c.As(trust.Operator))
-		if errors.Is(err, errors.ErrUnsupported) {
-			return nil
-		}
 		return err
 	}))
 }

@@ -30,7 +30,7 @@ type NotReadyError struct {
 	Age time.Duration
 	// ready lists the partitions that it could answer for.
 	ready []uint32
-	// late says that the host did answer, and that the answer expired.
+	// late says that the host did answer, and that the answer came after its validity had ended.
 	late bool
 }
 
@@ -176,7 +176,7 @@ func (h *Host) page(ctx context.Context, table string, part Part, token []byte) 
 		return nil, nil, hostError(h.connection, err)
 	}
 	damage := answer.CheckScan(request, page)
-	if err := cmp.Or(expiryOf(sent, page.GoodFor).check(h.Name()), hostError(h.connection, damage)); err != nil {
+	if err := cmp.Or(validityOf(sent, page.GoodFor).check(h.Name()), hostError(h.connection, damage)); err != nil {
 		return nil, nil, err
 	}
 	return rows, page.NextPageToken, nil

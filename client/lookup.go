@@ -54,7 +54,7 @@ type lookup struct {
 	finished      chan *request
 	// answered is the requests whose rows were taken.
 	answered []*request
-	// askedAgain says that rows have expired in this lookup, and were asked for again.
+	// askedAgain says that rows have become outdated in this lookup, and were asked for again.
 	askedAgain bool
 	// unreachable is the hosts whose connection was down.
 	unreachable []*server
@@ -76,7 +76,7 @@ type request struct {
 	turns    *semaphore.Weighted
 	hedged   bool // the rows have been passed on to other hosts
 	repeated bool // its host has refused these rows, with others
-	apart    bool // it is for one partition, of an answer that expired
+	apart    bool // it is for one partition, of an answer that became outdated
 	// wasSilent says that its host was, when it was sent.
 	wasSilent bool
 	// unplaced is the positions for which there was no other host at the time.
@@ -106,7 +106,7 @@ func (l *lookup) run(ctx context.Context) error {
 	l.awaitInline(ctx)
 	for again := true; again; {
 		l.wait(ctx)
-		again = l.askAgainForExpired(ctx)
+		again = l.askAgainForOutdated(ctx)
 	}
 	if l.unanswered == 0 {
 		return nil
@@ -114,12 +114,12 @@ func (l *lookup) run(ctx context.Context) error {
 	return fmt.Errorf("no answer for %d of %d rows: %w", l.unanswered, len(l.sources), errors.Join(append(l.failures, ctx.Err())...))
 }
 
-// askAgainForExpired is for rows that expired while the lookup waited for others. It reports whether it asked for any.
+// askAgainForOutdated is for rows that became outdated while the lookup waited for others. It reports whether it asked for any.
 //
-// More can expire during the next wait, and take healthy rows with them. So an answer for several partitions always earns
+// More can become outdated during the next wait, and take healthy rows with them. So an answer for several partitions always earns
 // another try. The tries are apart, as is all that follows from them, and those earn one only the first time. So this ends.
-func (l *lookup) askAgainForExpired(ctx context.Context) (asked bool) {
-	for _, r := range l.forgetExpired() {
+func (l *lookup) askAgainForOutdated(ctx context.Context) (asked bool) {
+	for _, r := range l.forgetOutdated() {
 		spent := r.apart && l.askedAgain
 		if !spent && ctx.Err() == nil {
 			l.askApart(ctx, r.positions, []*server{r.host()})
@@ -180,11 +180,11 @@ func (l *lookup) has(i int) bool { return l.sources[i] != nil }
 
 func (l *lookup) wants(i int) bool { return l.sources[i] == nil || l.sources[i].ageing }
 
-// renew asks again for rows before they expire, since the wait for others may leave no time afterwards.
+// renew asks again for rows before their validity ends, since the wait for others may leave no time afterwards.
 // They are kept until a newer answer comes.
 func (l *lookup) renew(ctx context.Context) {
 	for _, r := range l.answered {
-		if r.ageing || !r.answer.expiry.halfGone(r.sent) {
+		if r.ageing || !r.answer.validity.halfGone(r.sent) {
 			continue
 		}
 		r.ageing = true
@@ -480,7 +480,7 @@ func (l *lookup) askAgainForWhatIsReady(ctx context.Context, r *request) {
 	}
 }
 
-// askApart asks a host again for the rows of an answer that has expired, with a request for each partition.
+// askApart asks a host again for the rows of an answer that is outdated, with a request for each partition.
 // An answer lasts only as long as its stalest partition, which must not take the others with it again.
 func (l *lookup) askApart(ctx context.Context, positions []int, asked []*server) {
 	shares := map[partition.ID][]int{}
@@ -495,10 +495,10 @@ func (l *lookup) askApart(ctx context.Context, positions []int, asked []*server)
 	}
 }
 
-// forgetExpired gives up the rows that may have passed the bound while the lookup waited for others, and returns their requests, each with only those positions.
-func (l *lookup) forgetExpired() (expired []*request) {
+// forgetOutdated gives up the rows that may have passed the bound while the lookup waited for others, and returns their requests, each with only those positions.
+func (l *lookup) forgetOutdated() (outdated []*request) {
 	for _, r := range l.answered {
-		err := r.answer.expiry.check(r.answer.Host)
+		err := r.answer.validity.check(r.answer.Host)
 		if err == nil {
 			continue
 		}
@@ -509,11 +509,11 @@ func (l *lookup) forgetExpired() (expired []*request) {
 				l.sources[i] = nil
 			}
 			l.unanswered += len(r.positions)
-			expired = append(expired, r)
+			outdated = append(outdated, r)
 		}
 	}
-	l.answered = slices.DeleteFunc(l.answered, func(r *request) bool { return slices.Contains(expired, r) })
-	return expired
+	l.answered = slices.DeleteFunc(l.answered, func(r *request) bool { return slices.Contains(outdated, r) })
+	return outdated
 }
 
 // passOn asks other hosts for the rows of a request that failed or is slow.

@@ -130,7 +130,7 @@ type question struct {
 // hostAnswer is a host's answer, which fits its question and has passed its checksum.
 type hostAnswer struct {
 	*freshetv1.LookupManyResponse
-	expiry expiry
+	validity validity
 	// call has the memory of the values. It is nil after gRPC.
 	call *direct.Call
 }
@@ -174,11 +174,11 @@ func (q question) check(sent time.Time, response *freshetv1.LookupManyResponse) 
 	if checksum != response.Checksum || q.lacksLayer(response) {
 		damage = answer.ErrDamaged
 	}
-	expiry := expiryOf(sent, response.GoodFor)
-	if err := cmp.Or(expiry.check(response.Host), damage); err != nil {
+	validity := validityOf(sent, response.GoodFor)
+	if err := cmp.Or(validity.check(response.Host), damage); err != nil {
 		return hostAnswer{}, err
 	}
-	return hostAnswer{LookupManyResponse: response, expiry: expiry}, nil
+	return hostAnswer{LookupManyResponse: response, validity: validity}, nil
 }
 
 // lacksLayer reports whether a host has left out a layer that was wanted. The checksum does not cover the version that was asked about.

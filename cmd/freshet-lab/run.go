@@ -48,14 +48,14 @@ type runCommand struct {
 	Shards     *int  `group:"System" placeholder:"2" help:"How many shards each region has."`
 	Partitions *int  `group:"System" placeholder:"24" help:"How many partitions the cluster has. In a mesh the default is a multiple of relays times regions."`
 	Copies     *int  `group:"System" placeholder:"3" help:"How many hosts serve each shard in every region, its two relays included."`
-	// DedicatedRelays lets the lab run a program whose relays cannot serve. In one run of a thin mesh, before subleases, it gave a mean
+	// DedicatedRelays has relays that answer no lookups. In one run of a thin mesh, before subleases, it gave a mean
 	// staleness of 46 s against 51 s. It is off by default because it takes more machines than the layout that the documents recommend.
-	// Turn it on for an old program, or to compare the layouts. See journal/a-relay-is-a-host.md.
-	DedicatedRelays *bool  `group:"System" help:"Have relays that do not serve, and two hosts for each shard. A program that knows no others gets them anyway."`
+	// Turn it on to compare the layouts. See journal/a-relay-is-a-host.md.
+	DedicatedRelays *bool  `group:"System" help:"Have relays that do not serve, and two hosts for each shard."`
 	Freshet         string `group:"System" type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`
-	// NoTLS lets the lab run a program that has no TLS, and saves about a fifth of a small lookup's CPU. It is off by default because
-	// real clusters pay that. Turn it on for such a program, or to compare with Redis. See journal/tls-within-the-budget.md.
-	NoTLS       bool   `group:"System" name:"no-tls" help:"Do without TLS, as a program from before it must."`
+	// NoTLS saves about a fifth of a small lookup's CPU. It is off by default because
+	// real clusters pay that. Turn it on to measure what TLS costs. See journal/tls-within-the-budget.md.
+	NoTLS       bool   `group:"System" name:"no-tls" help:"Do without TLS."`
 	RedisServer string `group:"System" default:"redis-server" placeholder:"PATH" help:"The redis-server program."`
 
 	Topology    *string        `group:"Network" placeholder:"direct" help:"direct, mesh or shared-egress."`

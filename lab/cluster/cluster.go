@@ -117,11 +117,11 @@ func (c *Cluster) start() (err error) {
 // initTimeout is how long the origin nodes may take to start.
 const initTimeout = 2 * time.Minute
 
-// Init begins the cluster, unless that has been done, or the program under test is from before `freshet init`.
+// Init begins the cluster, unless that has been done.
 func Init(ctx context.Context, origins []string, options ...grpc.DialOption) error {
 	ctx, cancel := context.WithTimeout(ctx, initTimeout)
 	defer cancel()
-	if _, err := client.Init(ctx, origins, client.InitOptions{}, options...); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+	if _, err := client.Init(ctx, origins, client.InitOptions{}, options...); err != nil {
 		return fmt.Errorf("freshet init: %w", err)
 	}
 	return nil

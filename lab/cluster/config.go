@@ -2,14 +2,11 @@ package cluster
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -101,27 +98,6 @@ func Unplaced(setting scenario.Setting) Roster {
 		roster = append(roster, Member{Node: node, Address: node.Name + ":7400"})
 	}
 	return roster
-}
-
-// HasServingRelays reports whether a freshet program accepts a relay with a shard. It writes a file in the scratch folder.
-func HasServingRelays(ctx context.Context, program, scratch string) (bool, error) {
-	direct, err := scenario.Load("direct")
-	if err != nil {
-		return false, err
-	}
-	config := Config{Setting: direct.Setting, Roster: Unplaced(direct.Setting), Tables: []Table{{Name: "rows", Format: "fp16", Dimension: 128}}}
-	path := filepath.Join(scratch, "serving-relays.yaml")
-	if err := config.Write(path); err != nil {
-		return false, err
-	}
-	output, err := exec.CommandContext(ctx, program, "check", path).CombinedOutput()
-	if err == nil {
-		return true, nil
-	}
-	if strings.Contains(string(output), "shard") {
-		return false, nil
-	}
-	return false, fmt.Errorf("freshet check: %w: %sif the program is older than that command, add --dedicated-relays", err, output)
 }
 
 // Write replaces a file in one step, since nodes may be reading it.

@@ -12,8 +12,8 @@ import (
 // TLS holds the flags that say whether a run on separate machines has TLS.
 type TLS struct {
 	Certs cluster.Certs `required:"" xor:"tls" placeholder:"FOLDER" help:"A copy of the folder that 'freshet-lab certs' made for the run."`
-	// NoTLS lets the lab run a program that has no TLS, and saves about a fifth of a small lookup's CPU. It is off by default because
-	// real clusters pay that. Turn it on for such a program, or to compare with Redis. See journal/tls-within-the-budget.md.
+	// NoTLS saves about a fifth of a small lookup's CPU. It is off by default because
+	// real clusters pay that. Turn it on to measure what TLS costs. See journal/tls-within-the-budget.md.
 	NoTLS bool `required:"" xor:"tls" name:"no-tls" help:"Do without TLS."`
 }
 

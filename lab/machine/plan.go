@@ -31,10 +31,10 @@ type Plan struct {
 // Overrides holds the flags that change a scenario. All the commands of a run need the same.
 type Overrides struct {
 	Precision *precision.Precision `placeholder:"exact" help:"exact, auto, or a step such as 2^-10, in place of the scenario's."`
-	// DedicatedRelays lets the lab run a program whose relays cannot serve. In one run of a thin mesh, before subleases, it gave a mean
+	// DedicatedRelays has relays that answer no lookups. In one run of a thin mesh, before subleases, it gave a mean
 	// staleness of 46 s against 51 s. It is off by default because it takes more machines than the layout that the documents recommend.
-	// Turn it on for an old program, or to compare the layouts. See journal/a-relay-is-a-host.md.
-	DedicatedRelays bool `help:"Have relays that do not serve, as a program from before relays had shards must."`
+	// Turn it on to compare the layouts. See journal/a-relay-is-a-host.md.
+	DedicatedRelays bool `help:"Have relays that do not serve."`
 }
 
 // LoadScenario reads a scenario, and applies the flags.

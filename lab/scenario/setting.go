@@ -77,9 +77,9 @@ type Setting struct {
 	Groups     int `json:"groups,omitempty"`
 	Partitions int `json:"partitions,omitempty"`
 	// DedicatedRelays gives each region a number of Relays that do not serve. Otherwise two of each shard's hosts are its relays.
-	// It lets the lab run a program whose relays cannot serve. In one run of a thin mesh, before subleases, it gave a mean staleness of
+	// In one run of a thin mesh, before subleases, it gave a mean staleness of
 	// 46 s against 51 s. It is off by default because it takes more machines than the layout that the documents recommend. Turn it on
-	// for an old program, or to compare the layouts. See journal/a-relay-is-a-host.md.
+	// to compare the layouts. See journal/a-relay-is-a-host.md.
 	DedicatedRelays bool `json:"dedicated_relays" yaml:"dedicated_relays"`
 	Relays          int  `json:"relays"`
 	// Copies says how many hosts serve each shard, relays included, for the regions that do not have the default.

@@ -39,12 +39,12 @@ type Command struct {
 	ShardHosts int           `default:"21" help:"The hosts of the shard, its relays included, in the part importing."`
 	Freshet    string        `type:"existingfile" placeholder:"PATH" help:"A freshet program to test, in place of building one."`
 	Rivals     []string      `type:"existingfile" placeholder:"PATH" help:"Other freshet programs, whose hosts join the same cluster and take turns too when cost is measured."`
-	// DedicatedRelays lets the lab run a program whose relays cannot serve. In one run of a thin mesh, before subleases, it gave a mean
+	// DedicatedRelays has relays that answer no lookups. In one run of a thin mesh, before subleases, it gave a mean
 	// staleness of 46 s against 51 s. It is off by default because it takes more machines than the layout that the documents recommend.
-	// Turn it on for an old program, or to compare the layouts. See journal/a-relay-is-a-host.md.
-	DedicatedRelays bool `help:"Have relays that do not serve. A program or rival that knows no others gets them anyway."`
-	// NoTLS lets the lab run a program that has no TLS, and saves about a fifth of a small lookup's CPU. It is off by default because
-	// real clusters pay that. Turn it on for such a program. See journal/tls-within-the-budget.md.
+	// Turn it on to compare the layouts. See journal/a-relay-is-a-host.md.
+	DedicatedRelays bool `help:"Have relays that do not serve."`
+	// NoTLS saves about a fifth of a small lookup's CPU. It is off by default because
+	// real clusters pay that. Turn it on to measure what TLS costs. See journal/tls-within-the-budget.md.
 	NoTLS       bool   `name:"no-tls" help:"Do without TLS, in Freshet and in Redis."`
 	RedisServer string `default:"redis-server" placeholder:"PATH" help:"The redis-server or valkey-server program."`
 	Cores       int    `default:"8" help:"How many cores to use. The origin and the relays get a quarter, and the client what the host leaves."`
@@ -129,9 +129,7 @@ func (b *bench) start(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := b.fitLayout(ctx, &direct.Setting, program); err != nil {
-		return err
-	}
+	b.fitLayout(&direct.Setting)
 	b.cores, err = divideCores(b.FirstCore, b.Cores, b.HostCores)
 	if err != nil {
 		b.say("note: all processes share all cores, so latencies mean little: %v", err)
@@ -146,19 +144,9 @@ func (b *bench) start(ctx context.Context) error {
 	})
 }
 
-// fitLayout gives the shard relays that every program knows, and its plain hosts: the one under test, the spares and one more.
-func (b *bench) fitLayout(ctx context.Context, setting *scenario.Setting, program string) error {
+// fitLayout gives the shard its relays and its plain hosts: the one under test, the spares and one more.
+func (b *bench) fitLayout(setting *scenario.Setting) {
 	setting.DedicatedRelays = b.DedicatedRelays
-	for _, each := range append([]string{program}, b.Rivals...) {
-		if setting.DedicatedRelays {
-			break
-		}
-		serving, err := cluster.HasServingRelays(ctx, each, b.scratch)
-		if err != nil {
-			return err
-		}
-		setting.DedicatedRelays = !serving
-	}
 	copies := 2 + max(len(b.Rivals), fedHosts)
 	if !setting.DedicatedRelays {
 		copies += setting.Relays
@@ -167,7 +155,6 @@ func (b *bench) fitLayout(ctx context.Context, setting *scenario.Setting, progra
 		copies = max(copies, b.ShardHosts)
 	}
 	setting.Copies = map[string]int{setting.RegionNames()[0]: copies}
-	return nil
 }
 
 // load publishes the model, and returns once the host has it and is at rest.

@@ -67,19 +67,6 @@ func (s *stage) startFreshet(ctx context.Context, options traffic.Options) error
 	return s.connectReaders(ctx)
 }
 
-// fitLayout gives dedicated relays to a program that has no others, so that one lab can compare old with new.
-func (s *stage) fitLayout(ctx context.Context) error {
-	if s.System != scenario.Freshet || s.options.Freshet == "" || s.DedicatedRelays {
-		return nil
-	}
-	serving, err := cluster.HasServingRelays(ctx, s.options.Freshet, s.scratch)
-	if err == nil && !serving {
-		s.note("the relays were dedicated, since this program's cannot serve")
-		s.DedicatedRelays = true
-	}
-	return err
-}
-
 // saveDisks stops and starts the plain hosts whose files a fault will damage, or bring back later.
 // A plain host saves its rows only when it is stopped, so the fault would otherwise find none.
 func (s *stage) saveDisks(ctx context.Context) error {

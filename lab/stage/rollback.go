@@ -3,7 +3,6 @@ package stage
 import (
 	"context"
 	"math"
-	"os/exec"
 	"sync/atomic"
 	"time"
 
@@ -30,10 +29,9 @@ func (r *rollbacks) mayHaveUndone(publishedAt time.Time) bool {
 	return publishedAt.UnixNano() < r.endedAt.Load()
 }
 
-// fitHistory scales Freshet's history with the run's speed, unless the program is from before there was one.
-func (s *stage) fitHistory(ctx context.Context) (err error) {
-	canRollBack := s.options.Freshet == "" || exec.CommandContext(ctx, s.options.Freshet, "rollback", "--help").Run() == nil
-	if s.History == nil && canRollBack {
+// fitHistory scales Freshet's history with the run's speed.
+func (s *stage) fitHistory(context.Context) (err error) {
+	if s.History == nil {
 		s.History = &scenario.Span{Length: scenario.History}
 	}
 	s.rollbacks.planned, err = s.AllRollbacks()

@@ -143,9 +143,6 @@ func (s *stage) prepare(ctx context.Context) (err error) {
 	if err := s.makeFolders(); err != nil {
 		return err
 	}
-	if err := s.fitLayout(ctx); err != nil {
-		return err
-	}
 	s.timeline, err = s.Timeline()
 	if err != nil {
 		return err

@@ -32,8 +32,8 @@ type Reader struct {
 	byRow []*view
 	// tableOf is for Lookup to call LookupMany with.
 	tableOf []row.Table
-	// expiry is that of the last lookup.
-	expiry time.Duration
+	// validUntil is that of the last lookup.
+	validUntil time.Duration
 }
 
 type view struct {
@@ -80,7 +80,7 @@ func (r *Reader) Lookup(now func() time.Duration, model partition.Model, id row.
 // LookupMany is Lookup with a table for each key.
 func (r *Reader) LookupMany(now func() time.Duration, model partition.Model, tableOf []row.Table, keys []row.Key, found func(i int, r row.Row)) error {
 	r.model = model
-	r.expiry = NoExpiry
+	r.validUntil = Forever
 	for first := 0; first < len(keys); first += lockedRows {
 		if err := r.lookUpSome(now, tableOf, keys[:min(first+lockedRows, len(keys))], first, found); err != nil {
 			return err
@@ -120,8 +120,8 @@ func (c *Copy) valueBytes(id row.Table, key row.Key, known row.Version) int {
 	return 0
 }
 
-// Expiry returns when the rows of the last successful Lookup may pass the bound, or NoExpiry.
-func (r *Reader) Expiry() time.Duration { return r.expiry }
+// ValidUntil returns when the rows of the last successful Lookup may pass the bound, or Forever.
+func (r *Reader) ValidUntil() time.Duration { return r.validUntil }
 
 func (r *Reader) lookUpSome(now func() time.Duration, tableOf []row.Table, keys []row.Key, first int, found func(int, row.Row)) error {
 	defer r.reset()
@@ -136,7 +136,7 @@ func (r *Reader) lookUpSome(now func() time.Duration, tableOf []row.Table, keys 
 		if err := r.views[p].copy.ready(afterwards); err != nil {
 			return err
 		}
-		r.expiry = min(r.expiry, r.views[p].copy.expiry())
+		r.validUntil = min(r.validUntil, r.views[p].copy.validUntil())
 	}
 	return nil
 }
@@ -218,11 +218,11 @@ func readTogether(views []*view, tableOf []row.Table, keys []row.Key, first int,
 }
 
 // Scan is Lookup for up to limit rows and tombstones, in order of key, from a
-// key on. If there are more it returns where to go on. It is not counted as reads. The expiry is as for [Reader.Expiry].
-func (c *Copy) Scan(now func() time.Duration, id row.Table, from, last row.Key, limit int, found func(row.Row)) (next row.Key, more bool, expiry time.Duration, err error) {
+// key on. If there are more it returns where to go on. It is not counted as reads. validUntil is as for [Reader.ValidUntil].
+func (c *Copy) Scan(now func() time.Duration, id row.Table, from, last row.Key, limit int, found func(row.Row)) (next row.Key, more bool, validUntil time.Duration, err error) {
 	c.RLock()
 	defer c.RUnlock()
 	floor := c.floor()
 	next, more = c.ScanRows(id, from, last, limit, func(r row.Row) { found(r.AtLeast(floor)) })
-	return next, more, c.expiry(), c.ready(now())
+	return next, more, c.validUntil(), c.ready(now())
 }

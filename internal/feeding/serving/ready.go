@@ -144,15 +144,15 @@ func (c *Copy) ready(now time.Duration) error {
 	return &NotReady{Copy: c.ID, Reason: state, Age: c.Age(now)}
 }
 
-// NoExpiry is the expiry of an answer while the bound is off.
-const NoExpiry = time.Duration(math.MaxInt64)
+// Forever is how long an answer is valid while the bound is off.
+const Forever = time.Duration(math.MaxInt64)
 
-// expiry returns when what a ready copy holds now may pass the bound. It leaves 0.4% of the bound
+// validUntil returns when what a ready copy holds now may pass the bound. It leaves 0.4% of the bound
 // for the drift of the clocks that measure the frontier's age, and of the client's.
-func (c *Copy) expiry() time.Duration {
+func (c *Copy) validUntil() time.Duration {
 	bound := c.BoundInForce()
 	if bound == 0 {
-		return NoExpiry
+		return Forever
 	}
 	return c.AsOf() + bound - bound/250
 }

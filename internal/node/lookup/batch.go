@@ -35,8 +35,8 @@ type batch struct {
 	hasLayers bool
 	// knownLayers is the version up to which the caller wants no layer's value.
 	knownLayers row.Version
-	// expiry is when the rows that were read may pass the bound.
-	expiry time.Duration
+	// validUntil is when the rows that were read may pass the bound.
+	validUntil time.Duration
 	// counter is told of tables and totals, which have an entry for each table that has ids.
 	counter *tally.Totals
 	tables  []row.Table
@@ -101,7 +101,7 @@ func (b *batch) readInto(values, columns []byte, sum *answer.Sum, response *fres
 	clear(response.Found) // an earlier answer was here
 	response.Versions = columns[len(b.keys):]
 	response.Lengths = nil
-	b.expiry = serving.NoExpiry
+	b.validUntil = serving.Forever
 	free := values
 	for first := 0; first < len(b.keys); {
 		end, rowBytes := b.stretchFrom(first)
@@ -139,7 +139,7 @@ func (b *batch) readInto(values, columns []byte, sum *answer.Sum, response *fres
 			return errLayerGrew
 		}
 		free = free[copy(free, layer):]
-		b.expiry = min(b.expiry, b.reader.Expiry())
+		b.validUntil = min(b.validUntil, b.reader.ValidUntil())
 		first = end
 	}
 	response.Values = values[:len(values)-len(free)]

@@ -91,7 +91,7 @@ func (s *Service) lookup(ctx context.Context, arrived time.Duration, sum *answer
 		return nil, s.Refuse(err)
 	}
 	now := clock.Now()
-	response.GoodFor = callClock.goodFor(now, b.expiry)
+	response.GoodFor = callClock.goodFor(now, b.validUntil)
 	if err := held.CheckStillServed(now, request.MeansBase || len(request.Ids) == 0, request.Tables...); err != nil {
 		return nil, s.Refuse(err)
 	}
@@ -152,12 +152,12 @@ func (s *Service) fill(b *batch, request *freshetv1.LookupManyRequest) error {
 	return nil
 }
 
-// goodFor returns the time that is left from now, by the node's clock, until an answer's expiry, or nil if it has none.
-func (c callClock) goodFor(now, expiry time.Duration) *durationpb.Duration {
-	if expiry == serving.NoExpiry {
+// goodFor returns the time that is left from now, by the node's clock, until an answer stops being valid, or nil if it never does.
+func (c callClock) goodFor(now, validUntil time.Duration) *durationpb.Duration {
+	if validUntil == serving.Forever {
 		return nil
 	}
-	return durationpb.New(expiry - now - c.jump)
+	return durationpb.New(validUntil - now - c.jump)
 }
 
 // find returns the shard and the named table, or a gRPC error.

@@ -94,7 +94,7 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 	if err != nil {
 		return nil, s.Refuse(err)
 	}
-	next, more, expiry, err := source.Scan(callClock.now, table, max(at.key, first), last, limit, func(r row.Row) {
+	next, more, validUntil, err := source.Scan(callClock.now, table, max(at.key, first), last, limit, func(r row.Row) {
 		if r.Deleted() {
 			return
 		}
@@ -120,7 +120,7 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 	case slices.Contains(held.Partitions(), at.partition+1):
 		page.NextPageToken = cursor{partition: at.partition + 1}.token(held.Partitions())
 	}
-	page.GoodFor = callClock.goodFor(clock.Now(), expiry)
+	page.GoodFor = callClock.goodFor(clock.Now(), validUntil)
 	page.Checksum = sum.OfScan(request, page)
 	return page, nil
 }

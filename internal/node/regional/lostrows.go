@@ -55,8 +55,8 @@ func (n *Node) saveLostRows() {
 	}
 	var notice error
 	if folders := n.Cache.QuarantineFolders(); len(folders) > 0 {
-		notice = fmt.Errorf("keeps rows that the origin lost in %s of its data folder: add to the name of each set-aside-N, so that it takes no more; "+
-			"`freshet salvage`, `freshet import` and `freshet redelete` bring them back; then delete what you renamed",
+		notice = fmt.Errorf("keeps rows that the origin lost in %s of its data folder: rename each set-aside-N, as to set-aside-N-old, and run `freshet salvage` on it. "+
+			"Delete it once its rows are back: see docs/recovery.md",
 			strings.Join(folders, ", "))
 	}
 	n.lostRowsTrouble.Store(new(errors.Join(failure, n.noticeOfUnreadable(), notice)))

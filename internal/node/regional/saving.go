@@ -106,7 +106,7 @@ func (n *Node) keepSaved(ctx context.Context) {
 		for now := range clock.Ticks(ctx, pollEvery) {
 			n.saveLostRows()
 			n.adjustCopies(n.beginSaving)
-			n.Cache.Expire(now)
+			n.Cache.RemoveOutdated(now)
 		}
 		return
 	}

@@ -36,7 +36,7 @@ type Copy interface {
 // No promise rests on it. So damage costs a refill from peers, and a disk that
 // cannot be written costs a warning, but neither stops the node. The exception is LoadMarks.
 //
-// While it runs, a relay calls SaveNext and WriteLogs, and a plain host calls Expire. Both call SaveAll as they stop.
+// While it runs, a relay calls SaveNext and WriteLogs, and a plain host calls RemoveOutdated. Both call SaveAll as they stop.
 //
 // Loads may run together. Saves must run one at a time, after the loads.
 type Cache struct {
@@ -72,11 +72,11 @@ type file struct {
 	failure error
 	// withoutID says that the folder has an earlier file that was not loaded; see legacy.go.
 	withoutID bool
-	// expired says that Expire has removed the file, or that it could not be read and was quarantined.
-	expired bool
-	// kept says that Keep was called since the last Expire, which then leaves the file alone.
+	// removed says that RemoveOutdated has removed the file, or that it could not be read and was quarantined.
+	removed bool
+	// kept says that Keep was called since the last RemoveOutdated, which then leaves the file alone.
 	kept bool
-	// expendable says that the last Expire would have removed the file, had that been out of date.
+	// expendable says that the last RemoveOutdated would have removed the file, had that been out of date.
 	expendable bool
 	log        logging
 	// resume opens the log from where the load ended. It is nil if the copy is not just what the disk holds.
@@ -249,35 +249,35 @@ func (f *file) standing(now time.Duration) standing {
 	return s
 }
 
-// Expire takes the place of SaveNext on a node that writes no rows as it runs. It removes the
+// RemoveOutdated takes the place of SaveNext on a node that writes no rows as it runs. It removes the
 // files of the last stop once they are out of date. After a crash, those would take longer
 // to load and correct than a fill takes, and until then they would keep deleted rows on the disk.
 //
 // It also lets the copies drop their tombstones. Those wait for a saved frontier only so that no
 // checkpoint, written while rows change, misses a delete above the frontier that it claims. The
 // checkpoint of the next stop will claim a frontier no lower than the present one.
-func (c *Cache) Expire(now time.Duration) {
+func (c *Cache) RemoveOutdated(now time.Duration) {
 	_ = c.sign() // Trouble reports a failure
 	for _, f := range c.held() {
 		f.copy.Saved(math.MaxUint64)
 		changed, held := f.copy.Unsaved()
 		f.expendable = !f.withoutID && !f.kept
-		if !f.expired && f.expendable && f.outdated(now, c.target, changed, held) {
-			c.expire(f)
+		if !f.removed && f.expendable && f.outdated(now, c.target, changed, held) {
+			c.remove(f)
 		}
 		f.kept = false
 	}
 }
 
-func (c *Cache) expire(f *file) {
+func (c *Cache) remove(f *file) {
 	c.removeLogs(f)
 	err := c.folder.Remove(f.name)
-	f.expired = err == nil || errors.Is(err, fs.ErrNotExist)
+	f.removed = err == nil || errors.Is(err, fs.ErrNotExist)
 }
 
 // SaveAll saves every partition that has changed, for a clean stop.
 // If the node is killed meanwhile, each partition has its new file or the file that it had.
-// But a file that Expire may remove gives way to the new one, if the disk has no room for both.
+// But a file that RemoveOutdated may remove gives way to the new one, if the disk has no room for both.
 func (c *Cache) SaveAll() {
 	// The logs come first, since that is quick, and then nothing is lost if the checkpoints are cut short.
 	for _, f := range c.held() {
@@ -285,11 +285,11 @@ func (c *Cache) SaveAll() {
 	}
 	for _, f := range c.held() {
 		changed, held := f.copy.Unsaved()
-		if changed == 0 && f.failure == nil && !f.expired {
+		if changed == 0 && f.failure == nil && !f.removed {
 			continue
 		}
-		if free, err := c.folder.Free(); err == nil && free < held && f.expendable && !f.kept && !f.expired {
-			c.expire(f)
+		if free, err := c.folder.Free(); err == nil && free < held && f.expendable && !f.kept && !f.removed {
+			c.remove(f)
 		}
 		if c.save(f) {
 			c.removeLogs(f)

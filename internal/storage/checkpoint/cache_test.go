@@ -230,7 +230,7 @@ func TestAHostWritesNoRowsUntilItStops(t *testing.T) {
 	})
 	for version := row.Version(1); version < 20; version++ {
 		n.write(version, rows)
-		n.Expire(time.Duration(version) * target)
+		n.RemoveOutdated(time.Duration(version) * target)
 	}
 	folder.Inject(nil)
 	n.SaveAll()
@@ -248,16 +248,16 @@ func TestAHostKeepsTheFileOfItsLastStopUntilThatIsOutOfDate(t *testing.T) {
 	n = start(t, folder, owner)
 	afterACrash := func() row.Version { return start(t, folder.Clone(), owner).version(t) }
 
-	n.Expire(100 * target)
+	n.RemoveOutdated(100 * target)
 	if afterACrash() != 1 {
 		t.Fatal("the file went though no row had changed")
 	}
 	n.write(2, 1)
-	n.Expire(target)
+	n.RemoveOutdated(target)
 	if afterACrash() != 1 {
 		t.Fatal("the file went soon after one row had changed")
 	}
-	n.Expire(targetsBetween * target)
+	n.RemoveOutdated(targetsBetween * target)
 	if afterACrash() != 0 {
 		t.Fatal("the file is still there, and so is the row's old value")
 	}
@@ -277,7 +277,7 @@ func TestAFileFromBeforeIDsIsKeptAndNotLoaded(t *testing.T) {
 			t.Errorf("%s: version %d was loaded", id, version)
 		}
 		n.write(1, rows)
-		n.Expire(10 * target)
+		n.RemoveOutdated(10 * target)
 		n.SaveAll()
 		if err := Read(folder, unknownPrefix+fileName(partition.BaseModel.Copy(0)), label(owner, clusterid.Legacy, partition.BaseModel.Copy(0)), readFirstByte); err != nil {
 			t.Errorf("%s: the old file was not kept: %v", id, err)

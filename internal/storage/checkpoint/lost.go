@@ -128,10 +128,10 @@ func (c *Cache) Keep(copyID partition.CopyID) (saved bool) {
 		if f.copyID != copyID {
 			continue
 		}
-		// After a save that failed, Expire has the copy count its changes as saved.
+		// After a save that failed, RemoveOutdated has the copy count its changes as saved.
 		changed, _ := f.copy.Unsaved()
-		saved = changed == 0 && !f.expired && f.failure == nil || c.save(f)
-		f.expired, f.kept = f.expired && !saved, true
+		saved = changed == 0 && !f.removed && f.failure == nil || c.save(f)
+		f.removed, f.kept = f.removed && !saved, true
 	}
 	return saved
 }

@@ -47,7 +47,7 @@ func TestLostRowsThatCouldNotBeSavedAreTriedAgain(t *testing.T) {
 	if n.Keep(partition.BaseModel.Copy(0)) {
 		t.Fatal("the rows are said to be saved on a full disk")
 	}
-	n.Expire(0)
+	n.RemoveOutdated(0)
 	folder.SetCapacity(1 << 20)
 	if saved := n.Keep(partition.BaseModel.Copy(0)); !saved || start(t, folder.Clone(), owner).version(t) != 1 {
 		t.Errorf("the folder lacks the rows, or Keep says so: %v", saved)

@@ -29,7 +29,7 @@ func TestAHostsOldFileGivesWayOnADiskWithRoomForOne(t *testing.T) {
 			second.Keep(partition.BaseModel.Copy(0))
 		}
 		if c.isHost {
-			second.Expire(0)
+			second.RemoveOutdated(0)
 		}
 		second.write(2, rows)
 		second.SaveAll()

@@ -36,7 +36,7 @@ func (c *Cache) keepUnreadable(f *file, cause error) {
 			}
 		}
 		if err = errors.Join(err, c.folder.SyncFolder()); err == nil {
-			f.expired = true
+			f.removed = true
 			return
 		}
 	}

@@ -28,8 +28,8 @@ const (
 	// layoutID has the layout of layer 0, alone. An earlier Freshet's load_dense checks nothing
 	// unless this row is for as many weights, so it is brought up to date before each layer 0.
 	layoutID = 1<<63 - 1
-	// historyID has all the layouts, once there have been several. A layout is in it before it leaves layoutID.
-	historyID = 1<<63 - 1<<32
+	// allLayoutsID has all the layouts, once there have been several. A layout is in it before it leaves layoutID.
+	allLayoutsID = 1<<63 - 1<<32
 	// layoutsWriter is the only writer that adds to a list. Each change opens it before it reads the list,
 	// which fences any other change that began with an older list.
 	layoutsWriter = "freshet-layouts"
@@ -83,7 +83,7 @@ func addLayouts(list, more []moduleLayout) ([]moduleLayout, error) {
 }
 
 // layoutList is the two rows as the origin has them.
-type layoutList struct{ current, history []moduleLayout }
+type layoutList struct{ current, every []moduleLayout }
 
 // readLayouts reads them in the opposite order to that in which they are written.
 func readLayouts(ctx context.Context, origin *client.Origin, table client.Table) (layoutList, error) {
@@ -91,8 +91,8 @@ func readLayouts(ctx context.Context, origin *client.Origin, table client.Table)
 	if err != nil {
 		return layoutList{}, err
 	}
-	history, err := readLayer(ctx, origin, table, historyID)
-	return layoutList{decodeLayouts(table.Format, current), decodeLayouts(table.Format, history)}, err
+	every, err := readLayer(ctx, origin, table, allLayoutsID)
+	return layoutList{decodeLayouts(table.Format, current), decodeLayouts(table.Format, every)}, err
 }
 
 // all joins the rows. If they disagree, an earlier version of Freshet has written the current one since.
@@ -100,7 +100,7 @@ func (list layoutList) all() []moduleLayout {
 	if len(list.current) == 0 {
 		return nil
 	}
-	all := slices.Clone(list.history)
+	all := slices.Clone(list.every)
 	for _, l := range list.current {
 		if at := indexOfSize(all, l.size()); at >= 0 {
 			all[at] = l
@@ -116,8 +116,8 @@ func (list layoutList) toHold(table client.Table, all []moduleLayout) (writes []
 	if len(all) == 0 {
 		return nil
 	}
-	if (len(all) > 1 || len(list.history) > 0) && !slices.Equal(list.history, all) {
-		writes = append(writes, exactLayer(table, historyID, encodeLayouts(table.Format, all)))
+	if (len(all) > 1 || len(list.every) > 0) && !slices.Equal(list.every, all) {
+		writes = append(writes, exactLayer(table, allLayoutsID, encodeLayouts(table.Format, all)))
 	}
 	if len(list.current) == 0 {
 		writes = append(writes, exactLayer(table, layoutID, encodeLayouts(table.Format, all[:1])))
@@ -266,7 +266,7 @@ func (m *importer) describeSalvaged(ctx context.Context, files *contents) error 
 
 // hasModule reports whether a salvage shows that a table has held a module. One that is partial may have only some of these rows.
 func (c *contents) hasModule(table client.Table) bool {
-	return table.Dimension == 0 && slices.ContainsFunc([]uint64{layoutID, historyID, tagsID(table, len(c.salvage.Partitions))}, func(id uint64) bool {
+	return table.Dimension == 0 && slices.ContainsFunc([]uint64{layoutID, allLayoutsID, tagsID(table, len(c.salvage.Partitions))}, func(id uint64) bool {
 		return c.layer(table, id) != nil
 	})
 }
@@ -308,7 +308,7 @@ func (b *block) layouts() ([]moduleLayout, error) {
 	if b.givenLayout != nil {
 		return b.givenLayout, nil
 	}
-	if b.module == nil && b.layer != layoutID && b.layer != historyID {
+	if b.module == nil && b.layer != layoutID && b.layer != allLayoutsID {
 		return b.exportedLayout(), nil
 	}
 	if b.module == nil {

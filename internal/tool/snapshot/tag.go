@@ -39,7 +39,7 @@ func tagsID(table client.Table, partitions int) uint64 {
 
 // describes reports whether a row is one of those that say how layer 0 is laid out.
 func (m *importer) describes(table client.Table, id uint64) bool {
-	return table.Dimension == 0 && (id == layoutID || id == historyID || id == tagsID(table, m.ids.partitions))
+	return table.Dimension == 0 && (id == layoutID || id == allLayoutsID || id == tagsID(table, m.ids.partitions))
 }
 
 type tag [tagWeights]byte

@@ -15,11 +15,11 @@ func TestALookupGivesUpRowsThatExpiredWhileItWaitedForOthers(t *testing.T) {
 	for i, left := range []time.Duration{-time.Second, time.Hour} {
 		answer := hostAnswer{
 			LookupManyResponse: &freshetv1.LookupManyResponse{Values: []byte{1, 1}, Versions: make([]byte, 8), Found: []byte{1}, Host: "host"},
-			expiry:             expiry{time.Now().Add(left)},
+			validity:           validity{time.Now().Add(left)},
 		}
 		l.finish(t.Context(), &request{positions: []int{i}, asked: []*server{{}}, answer: answer})
 	}
-	l.forgetExpired()
+	l.forgetOutdated()
 	if _, refused := errors.AsType[*NotReadyError](errors.Join(l.failures...)); !refused || l.unanswered != 1 || rows.Value(0) != nil || rows.Hosts[0] != "" || rows.Value(1) == nil {
 		t.Errorf("got %+v, with failures %v", rows, l.failures)
 	}
