@@ -8,8 +8,8 @@ import (
 
 // doubtfulFlag is the operator's choice for salvaged rows that the origin cannot prove newer than its own.
 type doubtfulFlag struct {
-	Doubtful string `enum:"ask,keep,merge,rebase,take" default:"ask" help:"For a salvage, if the origin has been used since it lost those rows: keep the origin's, take the salvaged ones, merge, which takes only those that the origin has not changed, or rebase, which takes all but those that a trainer has written since. Ask keeps them, and fails."`
-	Unproven string `enum:"ask,keep,take" default:"ask" help:"For the rows of which a merge or a rebase has no proof: keep the origin's, or take the salvaged ones. Ask keeps them, and fails."`
+	Doubtful string `enum:"ask,keep,merge,rebase,take" default:"ask" help:"Which salvaged rows to publish if the origin has been used since it lost them. 'take' publishes all, 'rebase' all but those that a trainer has written since, 'merge' only those that the origin has not changed, and 'keep' none. 'ask' publishes none of them, and fails."`
+	Unproven string `enum:"ask,keep,take" default:"ask" help:"What to do with rows that a merge or a rebase cannot decide: 'keep' the origin's, or 'take' the salvaged ones. 'ask' keeps them, and fails."`
 }
 
 func (f doubtfulFlag) choice() freshetv1.RescueRequest_Doubtful {

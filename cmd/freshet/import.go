@@ -21,7 +21,7 @@ const usualImporter = "freshet-import"
 type importCommand struct {
 	originFlags
 	Model      string              `placeholder:"NAME" help:"Import into the first release of this model."`
-	Paths      []modelPath         `arg:"" name:"path" help:"Safetensors files, their index, or a folder of them, of a distributed checkpoint or of an export. Local, or like s3://bucket/folder."`
+	Paths      []modelPath         `arg:"" name:"path" help:"Safetensors files, their index, or a folder. The folder may also hold a distributed checkpoint or an export. Local, or like s3://bucket/folder."`
 	Release    string              `placeholder:"NAME" help:"Import into the tables of this release."`
 	Table      []string            `placeholder:"NAME" help:"Only this table, ignoring other tensors."`
 	Rename     map[string]string   `placeholder:"TENSOR=NAME" help:"Take a tensor as TABLE.weight, as TABLE.ids, or as TABLE.ID for a dense layer."`
@@ -32,7 +32,7 @@ type importCommand struct {
 	Others     snapshot.Others     `enum:"auto,keep,delete" default:"auto" help:"Whether to keep or delete rows that the files lack. Auto deletes them only for an export's folder, and for ids that have lost their slots."`
 	// IgnoreTimes lets in a copy whose files were written in another order than a save's. It is off by default because those times are the
 	// only sign of a save that stopped halfway. Turn it on for a copy of a finished save. See journal/bugs/211-import-mixes-two-saves.md.
-	IgnoreTimes bool `help:"Take the files for one save, though their times suggest two, as a copy's may."`
+	IgnoreTimes bool `help:"Import the files even though their modification times suggest two different saves. Give it for a copy of one finished save."`
 	// NewLayout lets a tower change its shape in place. It is off by default because running rankers cannot load the new one. Turn it
 	// on when they are about to be rebuilt. See journal/bugs/218-import-replaces-the-tower.md.
 	NewLayout bool `help:"Replace a module by one with another number of weights, which rankers that have the old one cannot load."`

@@ -40,15 +40,15 @@ type commandLine struct {
 	Export    exportCommand    `cmd:"" group:"Tools:" help:"Write a snapshot of the tables as safetensors files."`
 	Rollback  rollbackCommand  `cmd:"" group:"Tools:" help:"Undo recent training: give every row its value of some minutes ago."`
 	Salvage   salvageCommand   `cmd:"" group:"Tools:" help:"Write a snapshot from the folders of stopped nodes, if the origin's data is gone."`
-	Redelete  redeleteCommand  `cmd:"" group:"Tools:" help:"Make again the deletes that a salvage knows of and the origin has lost."`
+	Redelete  redeleteCommand  `cmd:"" group:"Tools:" help:"Repeat the deletes that the origin has lost, from a salvage."`
 	Drop      dropCommand      `cmd:"" group:"Tools:" help:"Delete every row of a retired table, everywhere and for good."`
 	Expire    expireCommand    `cmd:"" group:"Tools:" help:"Let a table's rows expire, when too many have outlived its ttl at once."`
 	Resume    resumeCommand    `cmd:"" group:"Tools:" help:"Have a restarted origin go on without the relays that it waits for."`
 	Rebalance rebalanceCommand `cmd:"" group:"Tools:" help:"Spread the groups evenly over the origin nodes, after adding some."`
 	Drain     drainCommand     `cmd:"" group:"Tools:" help:"Move every group off some origin nodes, so that they can be removed."`
-	Replace   replaceCommand   `cmd:"" group:"Tools:" help:"Move a dead origin node's seats to other nodes, for good."`
+	Replace   replaceCommand   `cmd:"" group:"Tools:" help:"Move a dead origin node's groups to other nodes, for good."`
 	Override  overrideCommand  `cmd:"" group:"Tools:" help:"Make stuck groups go on without their absent members. Can lose rows."`
-	Reopen    reopenCommand    `cmd:"" group:"Tools:" help:"End a rescue: let trainers and regions back to the groups that an override has closed."`
+	Reopen    reopenCommand    `cmd:"" group:"Tools:" help:"End a recovery: reopen the origin to trainers and regions after an override."`
 	Certs     certsCommand     `cmd:"" group:"Tools:" help:"Make or renew the certificates of a cluster's nodes and clients."`
 	Check     checkCommand     `cmd:"" group:"Tools:" help:"Check a configuration file."`
 	Plan      planCommand      `cmd:"" group:"Tools:" help:"Estimate how fresh a budget can keep a model."`

@@ -15,12 +15,12 @@ import (
 type replaceCommand struct {
 	originFlags
 	Dead    string        `arg:"" help:"The origin node that is gone for good."`
-	With    string        `placeholder:"NAME" help:"The origin node to prefer for its seats. Otherwise each group picks one."`
-	Timeout time.Duration `default:"1h" help:"How long to wait for the groups to be whole. They carry on regardless."`
+	With    string        `placeholder:"NAME" help:"The origin node to prefer for its groups. Otherwise each group picks one."`
+	Timeout time.Duration `default:"1h" help:"How long to wait for every group to have three members again. They carry on regardless."`
 }
 
 func (*replaceCommand) Help() string {
-	return "The seats go to nodes in origin.nodes, so with only three, first add a fourth and start it. " +
+	return "The groups go to nodes in origin.nodes, so with only three, first add a fourth and start it. " +
 		"A machine that takes over the dead node's name needs no command: start it with an empty folder."
 }
 
@@ -42,7 +42,7 @@ type overrideCommand struct {
 	// because rows that only those members hold are lost. Give it when they cannot be brought back in time. See journal/rescues.md.
 	AcceptDataLoss bool     `help:"Confirm that acknowledged rows which only the absent nodes hold may be lost."`
 	Group          []int    `placeholder:"N" help:"Only this group. Otherwise every group that is without a leader, has a member whose log differs, or is behind a region."`
-	From           []string `placeholder:"NODE" help:"Where the members' logs differ, the origin node whose history goes on. Name several if none is a member of every such group."`
+	From           []string `placeholder:"NODE" help:"If the members' logs have diverged, the origin node whose log should win. Name several if no one node is a member of every such group."`
 
 	Timeout time.Duration `default:"30s" help:"How long to wait for nodes that are loading, or that have yet to hear each other."`
 }

@@ -38,7 +38,7 @@ type relayCommand struct {
 	listedNodeFlags
 	// Adopt keeps a relay's rows when every node of the cluster has a new address, and so saves a first load. It is off by default because
 	// a restore drill on a copied folder looks the same, and would join the live cluster. See journal/witnessing-a-cold-start.md.
-	Adopt bool `help:"Use --data though it was last used with other addresses for every node. Only if nothing runs at those any more."`
+	Adopt bool `help:"Use the data folder even though every node had a different address when it was last used. Give it only if nothing runs at the old addresses."`
 }
 
 func (c *relayCommand) Run(ctx context.Context) error {

@@ -13,7 +13,7 @@ type redeleteCommand struct {
 	Folder modelPath `arg:"" help:"A folder that a salvage made."`
 	Table  []string  `placeholder:"NAME" help:"Only this table."`
 	doubtfulFlag
-	Unknown string `enum:"ask,keep,delete" default:"ask" help:"What to do with rows that the salvage merely lacks, and that the origin may have added itself. Ask keeps them, and fails. Delete also deletes what a trainer has added since, unless you give --doubtful rebase."`
+	Unknown string `enum:"ask,keep,delete" default:"ask" help:"What to do with a row that the origin has and the salvage lacks, which may be a lost delete or a new row. 'delete' also deletes rows that a trainer has added since, unless you give --doubtful rebase. 'ask' keeps them, and fails."`
 	// DryRun shows how many rows would go before any does. It is off by default because it deletes nothing. Turn it on if a
 	// folder may have been tampered with. Nothing was measured. See journal/bugs/lost-delete-is-not-made-again.md.
 	DryRun bool `help:"Count the rows, and delete nothing."`

@@ -30,7 +30,7 @@ type historyFlags struct {
 	TrustOneCopy bool `help:"Use history that only one origin node has, and that no other can confirm."`
 	// TrustClocks is off by default because a clock that was wrong would restore another minute. Turn it on if the origin's clocks are known
 	// to have been right, as after an ordinary loss of power. See journal/bugs/164-rollback-after-a-wrong-clock.md.
-	TrustClocks bool `help:"Go back past a reboot of all origin machines, before which nothing shows whether their clocks were right."`
+	TrustClocks bool `help:"Allow a time from before all origin machines rebooted together. This confirms that their clocks were right then."`
 }
 
 type rollbackCommand struct {
