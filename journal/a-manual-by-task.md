@@ -25,8 +25,44 @@ The known issues have their own page. The README names each that loses data, giv
 - **Refusing older data folders,** which would have removed the oldest upgrade steps. Stored data must open, so those steps stay, at the end of the changelog.
 - **Words that the messages do not use.** "Receipt", "seat", "sick" and "frontier" have plainer equivalents, but a user meets them in `freshet status`. The manual says each once, with its meaning, and otherwise uses the plain word.
 
-## Wrong statements that the rewrite found
+## What a walk through the new pages showed
 
-- The runbook advised setting `staleness.bound: off` when every region was near the bound. That happens when the origin has stopped, and a stopped origin cannot pass the change on.
-- The Kubernetes page said to restart pods in turn after an upgrade that changes the Raft protocol. The first pod would never become ready.
-- The shard benchmark's page gave the reference's figures for `large` as the present ones.
+We followed the guide on one machine, and then took both kinds of backup, restored the origin from its folders, added an origin node and a relay, drained a node, switched a release, and rebuilt an empty origin from a salvage.
+
+- Our first backup step used `export --at 1m`, which fails in a cluster's first minute and just after a recovery. The plain export is now the step.
+- Just after `init`, status has four warnings for some seconds, and just after an import `get` is refused. The guide now says so.
+- We had moved "restart the regions on empty folders" ahead of the import into a new cluster. Their hosts would then have answered "not found" until the import began, so the old order is back.
+- The warning about `set-aside-N` said "add to the name of each". It now says to rename the folder and salvage it.
+
+The Kubernetes steps, the systemd steps and the replacement of a certificate authority were not walked through.
+
+## One word, one meaning
+
+| word | now names only | was also | which is now |
+|---|---|---|---|
+| expiry | a row's `ttl`, and a request's `expires` | how long an answer is good for | `validity` in the Go client, and `validUntil` in `serving` and `lookup` |
+| | | removing a host's outdated file | `Cache.RemoveOutdated` |
+| history | see below | the row that lists all of a tower's layouts | `allLayoutsID` |
+
+**Left for later,** because the data path was being changed in these packages at the time:
+
+| word | where | plan |
+|---|---|---|
+| history | `model/history`, the list of terms that a copy has followed, with users in 18 packages and in messages | Rename it `termlog`. `timeline`, the word of PostgreSQL, already names the marks in `feed`. "History" then means only `origin.history`, as it does in the manual. |
+| history | `priority.History` and `feed/history.go`, which are read rates; `precision.history`, which is recent writes | `ReadRates` and `recentWrites` |
+| expiry | a request's time limit, in `intake`, `leader`, the publishers and two messages | `deadline`. The API's field `expires` stays. |
+| expiry | blocks that leave a relay's log, and `PartialLayer.Expire`, in `feed` | `trim` |
+| rounds | proposals that share a sync in `intake`; checkpoints and comparisons in `group`; raw rows in `feed` | Keep it in `intake`. Use `checkpointPass`, `comparison` and `pass` for the others. |
+| epoch | a writer's fence, the intake's batching, a stretch of a relay's log, and freezes | Keep it for writers, where the API has it. |
+
+Only the command's help and one warning were reworded. Errors and comments in the data path have not been read for this.
+
+## What exists only for earlier programs
+
+| leftover | outcome |
+|---|---|
+| The lab's and the benchmarks' fallbacks for a program without `init`, serving relays or `rollback` | Deleted. Their clients refuse servers that old, so no run could reach them. `--dedicated-relays` stays, as a layout. |
+| `means_base` and `names_release` | Kept. The clients of `cce6a6c3` send them. |
+| The row that holds a tower's current layout | Kept. The `load_dense` of `cce6a6c3` reads it. |
+| The chart's refusal to replace one StatefulSet of all origin nodes | Kept. Without it, an upgrade from `172943cd` would stop every origin node and leave their volumes behind. |
+| `mergeUnstamped`, short seals, `clusterid.Legacy`, `migrate_dense` and `--layout` | Kept. They open stored data. |
