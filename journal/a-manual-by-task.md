@@ -55,7 +55,7 @@ The Kubernetes steps, the systemd steps and the replacement of a certificate aut
 | rounds | proposals that share a sync in `intake`; checkpoints and comparisons in `group`; raw rows in `feed` | Keep it in `intake`. Use `checkpointPass`, `comparison` and `pass` for the others. |
 | epoch | a writer's fence, the intake's batching, a stretch of a relay's log, and freezes | Keep it for writers, where the API has it. |
 
-Only the command's help and one warning were reworded. Errors and comments in the data path have not been read for this.
+We read most of the messages that have 24 words or more, and reworded the least clear that no test matches, along with the help of a dozen flags. Comments in the data path have not been read for this.
 
 ## What exists only for earlier programs
 

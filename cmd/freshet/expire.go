@@ -18,7 +18,7 @@ type expireCommand struct {
 
 func (*expireCommand) Help() string {
 	return "Rows expire by themselves, unless more than the table's max_expiry_share outlive its ttl at once. " +
-		"Status then says so. This lets those rows go, but for any that are published meanwhile."
+		"Status then says so. This lets those rows go, except any that are published meanwhile."
 }
 
 func (c *expireCommand) Run(ctx context.Context) error {

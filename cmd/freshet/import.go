@@ -61,7 +61,7 @@ type importCommand struct {
 func (*importCommand) Help() string {
 	return "All files are checked first. Then the rows that differ from the origin's are published, under new versions, " +
 		"so importing an older export rolls back. Stop the trainer first. After an interruption, run it again. " +
-		"Of a salvage, only the rows that the origin has provably lost are published, unless --doubtful chooses more, and none is deleted."
+		"Importing a salvage deletes nothing, and publishes only the rows that the origin has provably lost, unless --doubtful chooses more."
 }
 
 func (c *importCommand) Run(ctx context.Context) (err error) {

@@ -19,7 +19,7 @@ type initCommand struct {
 
 func (*initCommand) Help() string {
 	return "Run this once, when every origin node of a new cluster is running on an empty folder. It changes nothing in a cluster that exists. " +
-		"Keep it out of start-up scripts: it is what tells a new cluster from one whose volumes are not mounted."
+		"Keep it out of start-up scripts: if the volumes ever fail to mount, a script would start an empty cluster in this one's place."
 }
 
 func (c *initCommand) Run(ctx context.Context) error {

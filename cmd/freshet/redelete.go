@@ -20,7 +20,7 @@ type redeleteCommand struct {
 }
 
 func (*redeleteCommand) Help() string {
-	return "Run this after importing a salvage, which deletes nothing, and with the same --doubtful. Unasked, it deletes a row only if the salvaged copies " +
+	return "Run this after importing a salvage, which deletes nothing, and with the same --doubtful. Without --doubtful, it deletes a row only if the salvaged copies " +
 		"knew it to be deleted, and nobody has used the origin since it lost that delete. After an interruption, run it again."
 }
 

@@ -165,7 +165,7 @@ func (c *Config) CanBecome(next *Config) error {
 	successors := next.tablesByName()
 	for _, table := range c.Tables {
 		if successor := successors[table.Name]; successor == nil || successor.ID() != table.ID() {
-			return fmt.Errorf("tables: %q was removed or reshaped: put it back; drop it with `retired: true` and `freshet drop`, and add a new shape under a new name", table.Name)
+			return fmt.Errorf("tables: %q was removed or reshaped: put it back. To remove a table, set `retired: true` and run `freshet drop`. To change its shape, add it under a new name", table.Name)
 		}
 	}
 	for _, section := range []struct {

@@ -19,7 +19,7 @@ import (
 //
 // To the cluster this is a cut between the origin and some empty relays, so no promise rests on it.
 
-var errTurningAway = errors.New("it turns away relays on empty folders until one of the relays in its data calls, or staleness.bound has passed, " +
+var errTurningAway = errors.New("it turns away relays on empty folders until a relay that it already knows calls, or staleness.bound has passed, " +
 	"since those may belong to a cluster that still runs: see docs/recovery.md")
 
 // newcomers is whether a node admits relays that have no catalog. It is safe for concurrent use.

@@ -107,7 +107,7 @@ func (m *merger) describeChange(membership placement.Membership, evidence placem
 	case placement.Leaving:
 		for _, relay := range membership.Everyone() {
 			if evidence.Reports[relay.Name].HasBases {
-				return fmt.Sprintf("the new list is taking over, and %s has yet to hand over the bases of another region", relay.Name)
+				return fmt.Sprintf("the new list is taking over, and %s has yet to hand over its record of what another region holds", relay.Name)
 			}
 		}
 		return "the new list is taking over"
