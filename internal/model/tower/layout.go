@@ -24,8 +24,8 @@ const (
 	// LayoutID has the layout of layer 0, alone. An earlier Freshet's load_dense checks nothing
 	// unless this row is for as many weights, so it is brought up to date before each layer 0.
 	LayoutID = 1<<63 - 1
-	// HistoryID has all the layouts, once there have been several. A layout is in it before it leaves LayoutID.
-	HistoryID = 1<<63 - 1<<32
+	// AllLayoutsID has all the layouts, once there have been several. A layout is in it before it leaves LayoutID.
+	AllLayoutsID = 1<<63 - 1<<32
 	// layoutBits is the weights that a layout takes in the row. They are 0 or 1, so that any format holds them.
 	layoutBits = 128
 )

@@ -35,7 +35,7 @@ func addLayouts(list, more []tower.Layout) ([]tower.Layout, error) {
 }
 
 // layoutList is the two rows as the origin has them.
-type layoutList struct{ current, history []tower.Layout }
+type layoutList struct{ current, every []tower.Layout }
 
 // readLayouts reads them in the opposite order to that in which they are written.
 func readLayouts(ctx context.Context, origin *client.Origin, table client.Table) (layoutList, error) {
@@ -43,8 +43,8 @@ func readLayouts(ctx context.Context, origin *client.Origin, table client.Table)
 	if err != nil {
 		return layoutList{}, err
 	}
-	history, err := readLayer(ctx, origin, table, tower.HistoryID)
-	return layoutList{tower.DecodeLayouts(row.Format(table.Format), current), tower.DecodeLayouts(row.Format(table.Format), history)}, err
+	every, err := readLayer(ctx, origin, table, tower.AllLayoutsID)
+	return layoutList{tower.DecodeLayouts(row.Format(table.Format), current), tower.DecodeLayouts(row.Format(table.Format), every)}, err
 }
 
 // all joins the rows. If they disagree, an earlier version of Freshet has written the current one since.
@@ -52,7 +52,7 @@ func (list layoutList) all() []tower.Layout {
 	if len(list.current) == 0 {
 		return nil
 	}
-	all := slices.Clone(list.history)
+	all := slices.Clone(list.every)
 	for _, l := range list.current {
 		if at := indexOfSize(all, l.Size()); at >= 0 {
 			all[at] = l
@@ -68,8 +68,8 @@ func (list layoutList) toHold(table client.Table, all []tower.Layout) (writes []
 	if len(all) == 0 {
 		return nil
 	}
-	if (len(all) > 1 || len(list.history) > 0) && !slices.Equal(list.history, all) {
-		writes = append(writes, exactLayer(table, tower.HistoryID, tower.EncodeLayouts(row.Format(table.Format), all)))
+	if (len(all) > 1 || len(list.every) > 0) && !slices.Equal(list.every, all) {
+		writes = append(writes, exactLayer(table, tower.AllLayoutsID, tower.EncodeLayouts(row.Format(table.Format), all)))
 	}
 	if len(list.current) == 0 {
 		writes = append(writes, exactLayer(table, tower.LayoutID, tower.EncodeLayouts(row.Format(table.Format), all[:1])))
@@ -218,7 +218,7 @@ func (m *importer) describeSalvaged(ctx context.Context, files *contents) error 
 
 // hasModule reports whether a salvage shows that a table has held a module. One that is partial may have only some of these rows.
 func (c *contents) hasModule(table client.Table) bool {
-	return table.Dimension == 0 && slices.ContainsFunc([]uint64{tower.LayoutID, tower.HistoryID, tagsID(table, len(c.salvage.Partitions))}, func(id uint64) bool {
+	return table.Dimension == 0 && slices.ContainsFunc([]uint64{tower.LayoutID, tower.AllLayoutsID, tagsID(table, len(c.salvage.Partitions))}, func(id uint64) bool {
 		return c.layer(table, id) != nil
 	})
 }
@@ -260,7 +260,7 @@ func (b *block) layouts() ([]tower.Layout, error) {
 	if b.givenLayout != nil {
 		return b.givenLayout, nil
 	}
-	if b.module == nil && b.layer != tower.LayoutID && b.layer != tower.HistoryID {
+	if b.module == nil && b.layer != tower.LayoutID && b.layer != tower.AllLayoutsID {
 		return b.exportedLayout(), nil
 	}
 	if b.module == nil {

@@ -19,7 +19,7 @@ func tagsID(table client.Table, partitions int) uint64 { return tower.TagsID(idO
 
 // describes reports whether a row is one of those that say how layer 0 is laid out.
 func (m *importer) describes(table client.Table, id uint64) bool {
-	return table.Dimension == 0 && (id == tower.LayoutID || id == tower.HistoryID || id == tagsID(table, m.ids.partitions))
+	return table.Dimension == 0 && (id == tower.LayoutID || id == tower.AllLayoutsID || id == tagsID(table, m.ids.partitions))
 }
 
 // An export notes evalMode for such weights, under modeKey and their tensor's name. Some stored ones have evalSuffix after the layout instead.
