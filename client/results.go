@@ -215,7 +215,7 @@ func (all results) take(positions []int, from hostAnswer, accept func(position i
 					rows.Hosts[i] = from.Host
 				}
 				if width == 0 {
-					rows.layers[i], rows.layerExpiry = values[:size:size], from.expiry
+					rows.layers[i], rows.layerValidity = values[:size:size], from.validity
 				} else {
 					copy(rows.Values[i*width:], values[:width])
 				}

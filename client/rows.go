@@ -29,8 +29,8 @@ type Rows struct {
 	meansBase bool
 	// knownVersion is the one up to which the caller wants no layer's value.
 	knownVersion uint64
-	// layerExpiry is that of the last answer that gave a dense layer. Towers keeps one from request to request.
-	layerExpiry expiry
+	// layerValidity is that of the last answer that gave a dense layer. Towers keeps one from request to request.
+	layerValidity validity
 	// isLent says that the columns are the caller's, and that there is none of Hosts; see Buffers.
 	isLent bool
 }

@@ -34,10 +34,10 @@ type Tower struct {
 	InEval bool
 
 	// value has fp32 weights, and is never written.
-	value  []byte
-	spans  map[string][2]int64
-	record tower.Record
-	expiry expiry
+	value    []byte
+	spans    map[string][2]int64
+	record   tower.Record
+	validity validity
 }
 
 // LoadTowers loads a model from the live release, and each refresh follows that. It returns [ErrMisfit] if the release has another model.
@@ -147,8 +147,8 @@ func (t *Towers) load(ctx context.Context, name string, held Tower) (Tower, erro
 	case !layer.Found[0]:
 		return Tower{}, fmt.Errorf("the region has no weights of table %s yet: try again once a trainer has published", table.Name)
 	case layer.Versions[0] <= held.Version: // The held weights are at least as new as the host's, and so are good for as long.
-		if layer.layerExpiry.at.IsZero() || layer.layerExpiry.at.After(held.expiry.at) {
-			held.expiry = layer.layerExpiry
+		if layer.layerValidity.until.IsZero() || layer.layerValidity.until.After(held.validity.until) {
+			held.validity = layer.layerValidity
 		}
 		return held, nil
 	}
@@ -165,7 +165,7 @@ func (t *Towers) load(ctx context.Context, name string, held Tower) (Tower, erro
 	if err != nil {
 		return Tower{}, fmt.Errorf("the trainer's record in table %s cannot be read: %w", table.Name, err)
 	}
-	loaded := Tower{Version: layer.Versions[0], InEval: slices.Contains(tags, tag.InEval()), value: value, spans: spec.spans, record: record, expiry: layer.layerExpiry}
+	loaded := Tower{Version: layer.Versions[0], InEval: slices.Contains(tags, tag.InEval()), value: value, spans: spec.spans, record: record, validity: layer.layerValidity}
 	return loaded, t.model.checkOptions(record)
 }
 
@@ -200,7 +200,7 @@ func (t *Towers) Reader() *Reader { return t.reader }
 // Check returns an error once any tower may have passed the staleness bound. Call it for each request, after its lookups.
 func (t *Towers) Check() error {
 	for _, loaded := range t.loaded {
-		if loaded.expiry.check("") != nil {
+		if loaded.validity.check("") != nil {
 			return errTowersExpired
 		}
 	}

@@ -112,10 +112,10 @@ func weightOf(towers *Towers) float32 {
 func TestTowersLastAsLongAsTheirHostSaysAndARefreshRenewsThemUnfetched(t *testing.T) {
 	towers, host := loadedTowers(t)
 	loaded := towers.loaded["tower"]
-	if left := time.Until(loaded.expiry.at); towers.Check() != nil || left <= 0 || left > time.Hour {
+	if left := time.Until(loaded.validity.until); towers.Check() != nil || left <= 0 || left > time.Hour {
 		t.Fatalf("the tower is good for %v, and its host said an hour", left)
 	}
-	loaded.expiry.at = time.Now()
+	loaded.validity.until = time.Now()
 	towers.loaded["tower"] = loaded
 	host.change(func() { host.version = 4 }) // as a copy that is a little behind
 	next, err := towers.Refresh(t.Context())
