@@ -73,8 +73,12 @@ func decodeAnything(t *testing.T, decoder *Decoder, block []byte, table row.Tabl
 // anyKey has a base for every key, which lets a fuzzer reach the values.
 type anyKey []byte
 
-func (anyKey) Expect([]row.Key)                  {}
-func (value anyKey) Base(int) []byte             { return value }
+func (value anyKey) Values(values [][]byte, _ []row.Key) {
+	for i := range values {
+		values[i] = value
+	}
+}
+
 func (anyKey) Ignores(row.Key, row.Version) bool { return true }
 
 func (value anyKey) Find(rows []row.Row, firsts, _ []row.Key) bool {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/coding/planes"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/prefetch"
 )
 
 // A block has a second form, for use inside a site, where bytes are cheap and many nodes decode the same block.
@@ -155,13 +156,11 @@ func (d *Decoder) LocalForm() []byte {
 	return d.local.block
 }
 
-// Receiver is the Bases of a block in the local form. It is asked for each base only as that row is decoded, so it can fetch later ones meanwhile.
+// Receiver is the Bases of a block in the local form.
 type Receiver interface {
 	Bases
-	// Expect gives the keys of the bases that will be asked for.
-	Expect(keys []row.Key)
-	// Base returns the value of the i'th of those, or nil if there is none. It is called for each in turn.
-	Base(i int) []byte
+	// Values sets each of values to that of the same key, or to nil if there is none.
+	Values(values [][]byte, keys []row.Key)
 	// Ignores reports whether the receiver has no use for a row. If such a row cannot be decoded, it comes out as a tombstone of version zero.
 	Ignores(key row.Key, version row.Version) bool
 }
@@ -205,29 +204,35 @@ func (d *Decoder) decodeLocal(block []byte, t row.Table, receiver Receiver) ([]r
 		return nil, ErrMalformed
 	}
 	d.firstKeys = b.appendKeysOfBases(d.firstKeys[:0])
-	receiver.Expect(d.firstKeys)
+	d.bases = slices.Grow(d.bases[:0], len(d.firstKeys))[:len(d.firstKeys)]
+	receiver.Values(d.bases, d.firstKeys)
+	for _, base := range d.bases[:min(basesAhead, len(d.bases))] {
+		prefetch.Bytes(base)
+	}
 	d.rows = slices.Grow(d.rows[:0], b.rows)[:b.rows]
 	d.staged.Reset(t, b.rows)
-	used := 0 // of the bases
-	for i := range d.rows {
-		head := b.head(i)
-		form := planes.Form{Planes: head[headKind], Unit: head[headUnit]}
-		var base []byte
-		if form.Planes <= planes.Most && used < len(d.firstKeys) {
-			base, used = receiver.Base(used), used+1
+	// Each row is checked only after the next has been decoded. Its bytes have reached the cache by then, and reading them does not stall.
+	bases := d.bases
+	for i := range b.rows + 1 {
+		if i < b.rows {
+			head := b.head(i)
+			form := planes.Form{Planes: head[headKind], Unit: head[headUnit]}
+			var base []byte
+			if form.Planes <= planes.Most && len(bases) > 0 {
+				if len(bases) > basesAhead {
+					prefetch.Bytes(bases[basesAhead])
+				}
+				base, bases = bases[0], bases[1:]
+			}
+			key, version := b.name(head)
+			d.staged.Name(i, key, version, form.Planes != localDeleted, &d.rows[i])
+			if b.values, ok = d.takeLocalValue(d.staged.Value(i), t, base, form, b.values); !ok {
+				return nil, ErrMalformed
+			}
 		}
-		if b.values, ok = d.takeLocalValue(d.staged.Value(i), t, base, form, b.values); !ok {
-			return nil, ErrMalformed
-		}
-		key, version := b.name(head)
-		d.rows[i] = d.staged.Seal(i, key, version, form.Planes != localDeleted)
-		if uint64(d.rows[i].Sum(t)) == binary.LittleEndian.Uint64(head[headSum:]) {
-			continue
-		}
-		if !receiver.Ignores(b.name(head)) {
+		if i > 0 && !d.sealLocalRow(i-1, t, &b, receiver) {
 			return nil, ErrBase
 		}
-		d.rows[i] = d.staged.Seal(i, key, 0, false)
 	}
 	// This comes last, so that it covers the heads as they were read.
 	trailer := b.heads[len(b.heads)-trailerBytes:]
@@ -237,6 +242,19 @@ func (d *Decoder) decodeLocal(block []byte, t row.Table, receiver Receiver) ([]r
 		return nil, ErrMalformed
 	}
 	return d.rows, nil
+}
+
+// sealLocalRow seals a decoded row, and then holds it to its sum. It reports false if that fails, and the receiver needs the row.
+func (d *Decoder) sealLocalRow(i int, t row.Table, b *localBlock, receiver Receiver) bool {
+	r, head := &d.rows[i], b.head(i)
+	d.staged.Seal(i)
+	if uint64(row.SumOf(t, r.Key, xxh3.Hash(r.Value)).At(r.Version)) == binary.LittleEndian.Uint64(head[headSum:]) {
+		return true
+	}
+	key, version := b.name(head)
+	d.staged.Name(i, key, 0, false, r)
+	d.staged.Seal(i)
+	return receiver.Ignores(key, version)
 }
 
 func (b *localBlock) appendKeysOfBases(keys []row.Key) []row.Key {

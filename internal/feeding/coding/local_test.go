@@ -29,15 +29,14 @@ func localForm(t testing.TB, s sample) []byte {
 // receiver is a Receiver that holds a sample's bases.
 type receiver struct {
 	held
-	expected []row.Key
-	ignores  func(row.Key, row.Version) bool
+	ignores func(row.Key, row.Version) bool
 }
 
-func (r *receiver) Expect(keys []row.Key) { r.expected = keys }
-
-func (r *receiver) Base(i int) []byte {
-	base, _ := r.only(r.expected[i], r.expected[i])
-	return base.Value
+func (r *receiver) Values(values [][]byte, keys []row.Key) {
+	for i, key := range keys {
+		base, _ := r.only(key, key)
+		values[i] = base.Value
+	}
 }
 
 func (r *receiver) Ignores(key row.Key, version row.Version) bool {

@@ -68,9 +68,19 @@ func (r *Receiver) apply(context Context, table *rowset.Table, arrived arrivedRo
 	}
 	// Decoding has just read the rows that were bases. If all were, and no feed keeps state by row, nothing is left to fetch.
 	cached := len(r.finder.bases) == len(rows) && p.onlyLogs(&arrival)
-	for i := range rows {
-		if i%prefetch.Batch == 0 && !cached {
-			p.prefetchMerges(table, slots[i:min(i+prefetch.Batch, len(rows))])
+	inRuns := arrived.staged != nil && repair == nil && p.onlyLogs(&arrival)
+	for i, fetched := 0, 0; i < len(rows); i++ {
+		if i >= fetched {
+			if fetched = len(rows); !cached {
+				fetched = min(i+prefetch.Batch, len(rows))
+				p.prefetchMerges(table, slots[i:fetched])
+			}
+		}
+		if inRuns {
+			if end := p.overwrite(table, slots[:fetched], &arrived, i, ceiling, &arrival); end > i {
+				i = end - 1
+				continue
+			}
 		}
 		before := p.Changed
 		if slot, isNew := p.admit(table, slots[i], &rows[i], &arrival); isNew {
@@ -90,6 +100,17 @@ func (r *Receiver) apply(context Context, table *rowset.Table, arrived arrivedRo
 	if repair == nil {
 		p.gatherRedo(table, arrived, InOneForm(block, false), p.Changed-changed)
 	}
+}
+
+// overwrite does what admit and arrivedRows.store would, for a run of staged rows that only give live rows newer values.
+// No feed may need to record them. ceiling is the copy's from before the block. It returns where the run ended.
+func (p *Partition) overwrite(table *rowset.Table, likely []store.Slot, arrived *arrivedRows, first int, ceiling row.Version, arrival *Arrival) (end int) {
+	end = table.Overwrite(likely, arrived.staged, first, p.covered(table), ceiling)
+	for i := first; i < end; i++ {
+		p.noteWrite(arrival, refOf(table, likely[i]), arrived.rows[i].Key, true)
+		p.noteSet(&arrived.rows[i])
+	}
+	return end
 }
 
 // toPassOn returns the block that has just been decoded, if any, in all the forms that the rest of the site may want.

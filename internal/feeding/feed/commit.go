@@ -56,7 +56,7 @@ func (c *Commit) Write(slot store.Slot, value []byte, importance float32) {
 	}
 	change.ref.Slot, change.new.Value, change.Importance, change.measurements = uint32(slot), value, importance, 0
 	change.found.Forget()
-	p.countWrite(change.Now, change.ref, &change.old)
+	p.countWrite(change.Now, change.ref, !change.old.Deleted())
 	p.record(change)
 	c.table.Set(slot, change.new.Version, value)
 	p.noteSet(&change.new)

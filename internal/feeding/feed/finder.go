@@ -19,8 +19,6 @@ type finder struct {
 	// bases holds the slots of the bases that were found, in order. They are good until the table is next written.
 	bases  []store.Slot
 	writes uint64
-	// expected is the keys that Expect was given.
-	expected []row.Key
 	// slots, others and keys are working memory.
 	slots, others []store.Slot
 	keys          []row.Key
@@ -34,21 +32,10 @@ func (f *finder) reset(rows *rowset.Set, table *rowset.Table, frontier row.Versi
 	f.covered = max(frontier, rows.DroppedAt(table))
 }
 
-// Expect is part of coding.Receiver.
-func (f *finder) Expect(keys []row.Key) {
-	f.expected, f.bases = keys, slices.Grow(f.bases[:0], len(keys))[:len(keys)]
-	f.table.Locate(f.bases, keys)
-}
-
-// Base is part of coding.Receiver.
-func (f *finder) Base(i int) []byte {
-	f.table.PrefetchAhead(f.bases, i)
-	slot, present := findRow(f.table, f.bases[i], f.expected[i])
-	if !present {
-		return nil
-	}
-	f.bases[i] = slot
-	return f.table.Row(slot).Value
+// Values is part of coding.Receiver.
+func (f *finder) Values(values [][]byte, keys []row.Key) {
+	f.bases = slices.Grow(f.bases[:0], len(keys))[:len(keys)]
+	f.table.FindValues(f.bases, values, keys)
 }
 
 // Ignores reports whether merging a row would change nothing.
@@ -96,6 +83,9 @@ func (f *finder) slotsOf(table *rowset.Table, rows []row.Row) []store.Slot {
 	var bases []store.Slot
 	if table == f.table && table.Writes() == f.writes {
 		bases = f.bases
+	}
+	if len(bases) == len(rows) {
+		return bases
 	}
 	// The bases were found in the order of their rows. Only the other rows need a search.
 	f.slots, f.keys = f.slots[:0], f.keys[:0]

@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/larkfeed/freshet/internal/feeding/tally"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
@@ -33,13 +31,13 @@ const bytesForEachName = 32
 
 // The numbers of Frame.messages, Frame.health and Frame.claims.
 var (
-	messagesField = (&wire.Frame{}).ProtoReflect().Descriptor().Fields().ByName("messages").Number()
-	healthField   = (&wire.Frame{}).ProtoReflect().Descriptor().Fields().ByName("health").Number()
-	claimsField   = (&wire.Frame{}).ProtoReflect().Descriptor().Fields().ByName("claims").Number()
+	messagesField = fieldOf(new(wire.Frame), "messages")
+	healthField   = fieldOf(new(wire.Frame), "health")
+	claimsField   = fieldOf(new(wire.Frame), "claims")
 )
 
 // decodeFrame decodes a frame, unless it is over a limit.
-func (c *Conn) decodeFrame(encoded []byte, frame *wire.Frame) error {
+func (c *Conn) decodeFrame(encoded []byte, frame *wire.Frame, unmarshal func([]byte, *wire.Frame) error) error {
 	messages, healthBytes, claimsBytes := 0, 0, 0
 	for rest := encoded; len(rest) > 0; {
 		field, _, length := protowire.ConsumeField(rest)
@@ -65,7 +63,7 @@ func (c *Conn) decodeFrame(encoded []byte, frame *wire.Frame) error {
 	if claimsBytes > c.options.MaxReport {
 		return fmt.Errorf("its claims have %d bytes, and the limit is %d", claimsBytes, c.options.MaxReport)
 	}
-	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, frame); err != nil {
+	if err := unmarshal(encoded, frame); err != nil {
 		return err
 	}
 	for _, message := range frame.Messages {
@@ -114,11 +112,7 @@ func (c *Conn) copies() int {
 }
 
 // restingOnSeals are the fields that a relay may act on only once its seals are saved: any that can hold a version.
-var restingOnSeals = []protowire.Number{frameField("messages"), frameField("part")}
-
-func frameField(name protoreflect.Name) protowire.Number {
-	return new(wire.Frame).ProtoReflect().Descriptor().Fields().ByName(name).Number()
-}
+var restingOnSeals = []protowire.Number{messagesField, fieldOf(new(wire.Frame), "part")}
 
 // ClaimsIn decodes only the claims of a frame. It returns nil if there are none, or if Receive would refuse them.
 // It also reports whether the frame has any field of restingOnSeals.
@@ -136,7 +130,7 @@ func (c *Conn) ClaimsIn(encoded []byte) (_ *wire.Claims, restsOnSeals bool) {
 		rest = rest[length:]
 	}
 	var frame wire.Frame
-	if len(fields) == 0 || (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(fields, &frame) != nil {
+	if len(fields) == 0 || unmarshalCopying(fields, &frame) != nil {
 		return nil, restsOnSeals
 	}
 	return frame.Claims, restsOnSeals

@@ -270,9 +270,9 @@ func FuzzStream(f *testing.F) {
 		if h, err := readHello(stream); err == nil {
 			_ = h.admit(h)
 		}
-		_ = readFrames(stream, func(frame []byte) error {
-			if len(frame) == 0 || !bytes.Contains(data, frame) {
-				t.Errorf("delivered %q, which was not sent", frame)
+		_ = readFrames(stream, func(frame *frameBuffer) error {
+			if len(frame.bytes) == 0 || !bytes.Contains(data, frame.bytes) {
+				t.Errorf("delivered %q, which was not sent", frame.bytes)
 			}
 			return nil
 		})

@@ -83,8 +83,8 @@ func readHeldFrames(
 	var ended error // set before frames is closed
 	go func() {
 		defer close(frames)
-		ended = readFrames(stream, func(frame []byte) error {
-			frames <- bytes.Clone(frame)
+		ended = readFrames(stream, func(frame *frameBuffer) error {
+			frames <- bytes.Clone(frame.bytes)
 			return nil
 		})
 	}()

@@ -1,18 +1,14 @@
 package link
 
 import (
-	"bufio"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
-	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/background"
 	"github.com/larkfeed/freshet/internal/machine/clock"
@@ -24,9 +20,6 @@ const batch = 64 << 10
 // localTurn is how many bytes a connection inside a site may send each time that it has waited for a core. It waits
 // in line with a connection from each origin node, and must pass on all that those have brought meanwhile.
 const localTurn = 32 * batch
-
-// keptFrame is the largest buffer that a connection keeps between frames.
-const keptFrame = 4 * batch
 
 // longFrame is the size from which a frame takes longer than a lookup does.
 const longFrame = 8 << 10
@@ -187,32 +180,10 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 	if s.hold != nil {
 		return readHeldFrames(s.socket.ctx, s.socket.stream(), s.socket.fail, s.hold, deliver)
 	}
-	return readFrames(s.socket.stream(), deliver)
-}
-
-// readFrames delivers frames until the stream or deliver fails. A frame is valid only in the call.
-func readFrames(stream io.Reader, deliver func(frame []byte) error) error {
-	reader := bufio.NewReaderSize(stream, batch)
-	var frame []byte
-	for {
-		length, err := binary.ReadUvarint(reader)
-		if err != nil {
-			return err
-		}
-		if length == 0 || length > mux.MaxFrame {
-			return fmt.Errorf("malformed frame: its length is %d, outside 1 to %d", length, mux.MaxFrame)
-		}
-		frame = slices.Grow(frame[:0], int(length))[:length]
-		if _, err := io.ReadFull(reader, frame); err != nil {
-			return err
-		}
-		if err := deliver(frame); err != nil {
-			return err
-		}
-		if cap(frame) > keptFrame {
-			frame = nil
-		}
-	}
+	return readFrames(s.socket.stream(), func(frame *frameBuffer) error {
+		workers.frame = frame
+		return deliver(frame.bytes)
+	})
 }
 
 // send takes turns for as long as the peer has frames, and sleeps when it has none.

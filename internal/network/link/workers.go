@@ -32,6 +32,8 @@ type workers struct {
 	all     []*worker
 	decoder coding.Decoder // the reader's
 	running sync.WaitGroup
+	// frame is the one whose messages are being dispatched, or nil if its memory is never used again.
+	frame *frameBuffer
 
 	// shared says that messages go to the workers. It is chosen again at the end of each window.
 	shared      bool
@@ -43,9 +45,15 @@ type workers struct {
 
 // worker serves the partitions whose number, modulo the number of workers, is its own.
 type worker struct {
-	queue chan func(*coding.Decoder) // nil until the worker is needed
+	queue chan queuedMessage // nil until the worker is needed
 	// pending counts the messages that it has been given and has not finished.
 	pending atomic.Int32
+}
+
+// queuedMessage has retained the frame that it came in.
+type queuedMessage struct {
+	handle func(*coding.Decoder)
+	frame  *frameBuffer
 }
 
 // workersForCores returns how many workers a connection may have on this machine.
@@ -71,18 +79,20 @@ func (w *workers) Dispatch(id partition.CopyID, handle func(*coding.Decoder)) {
 		return
 	}
 	if chosen.queue == nil {
-		chosen.queue = make(chan func(*coding.Decoder), workerQueue)
+		chosen.queue = make(chan queuedMessage, workerQueue)
 		w.running.Go(func() { w.serve(chosen) })
 	}
 	chosen.pending.Add(1)
-	chosen.queue <- handle
+	w.frame.retain()
+	chosen.queue <- queuedMessage{handle, w.frame}
 }
 
 func (w *workers) serve(self *worker) {
 	var decoder coding.Decoder
-	for handle := range self.queue {
+	for message := range self.queue {
 		began := clock.Now()
-		handle(&decoder)
+		message.handle(&decoder)
+		message.frame.release()
 		took := int64(clock.Now() - began)
 		w.worked.Add(took)
 		w.untaken.Add(took)

@@ -39,6 +39,13 @@ func (s *Set) Read(table *Table, slot store.Slot) row.Row {
 	return stored
 }
 
+// ReadVersion is Read for a caller that needs only the row's version, and whether it has a value.
+func (s *Set) ReadVersion(table *Table, slot store.Slot) (version row.Version, live bool) {
+	version, live = table.Version(slot)
+	s.check(table, slot, version)
+	return version, live
+}
+
 // Lend calls use with the Answer for the row in a slot, and checks the row only afterwards. So unless the set
 // is Damaged then, a checksum that use has made is that of the row as it was stored.
 func (s *Set) Lend(table *Table, slot store.Slot, use func(row.Row)) {

@@ -100,6 +100,25 @@ func (t *Table) Holds(slot Slot, key row.Key) bool {
 	return slot != NoSlot && t.index.key(slot) == key
 }
 
+// FindValues is Find and Row for many keys of a table of fixed width. A key that is absent gets NoSlot and no value.
+func (t *Table) FindValues(slots []Slot, values [][]byte, keys []row.Key) {
+	t.Locate(slots, keys)
+	end := t.records.width - checksumBytes
+	for i, key := range keys {
+		values[i] = nil
+		if !t.Holds(slots[i], key) {
+			var present bool
+			if slots[i], present = t.Find(key); !present {
+				slots[i] = NoSlot
+				continue
+			}
+		}
+		if t.isLive(slots[i]) {
+			values[i] = t.records.record(uint32(slots[i]))[valueOffset:end:end]
+		}
+	}
+}
+
 // PrefetchIndex asks for the part of the index that holds a key.
 func (t *Table) PrefetchIndex(key row.Key) { t.index.prefetch(key) }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"unsafe"
 
@@ -20,7 +21,7 @@ type Staged struct {
 	sums []uint32
 }
 
-// Reset makes room for so many rows, each of which must then be sealed. It ends the life of all earlier ones.
+// Reset makes room for so many rows, each of which must then be named and sealed. It ends the life of all earlier ones.
 func (s *Staged) Reset(table row.Table, rows int) {
 	s.stride = valueOffset + table.Width()
 	s.records = slices.Grow(s.records[:0], rows*s.stride)[:rows*s.stride]
@@ -33,18 +34,23 @@ func (s *Staged) record(i int) []byte { return s.records[i*s.stride:][:s.stride:
 // Value returns the room for a row's value.
 func (s *Staged) Value(i int) []byte { return s.record(i)[valueOffset:] }
 
-// Seal finishes a row whose Value has been filled, or a tombstone if it is not live. It returns the row, which aliases s.
-func (s *Staged) Seal(i int, key row.Key, version row.Version, live bool) row.Row {
-	record, sealed := s.record(i), row.Row{Key: key, Version: version}
+// Name begins the i'th row, and sets named to it. The row is a tombstone unless it is live. named then aliases s.
+//
+// The row is written field by field, and not returned. A copy of a struct that has just been written waits for every earlier store.
+func (s *Staged) Name(i int, key row.Key, version row.Version, live bool, named *row.Row) {
+	record := s.record(i)
 	binary.LittleEndian.PutUint64(record, uint64(key))
 	binary.LittleEndian.PutUint64(record[versionOffset:], uint64(version))
-	s.live[i] = live
+	s.live[i], named.Key, named.Version = live, key, version
 	if live {
-		sealed.Value = record[valueOffset:]
+		named.Value = record[valueOffset:]
+	} else {
+		named.Value = nil
 	}
-	s.sums[i] = s.checksum(i, record)
-	return sealed
 }
+
+// Seal finishes a row that has been named, and whose Value has been filled unless it is a tombstone.
+func (s *Staged) Seal(i int) { s.sums[i] = s.checksum(i, s.record(i)) }
 
 // checksum is what Table.checksum will be once the row is stored.
 func (s *Staged) checksum(i int, record []byte) uint32 {
@@ -54,7 +60,7 @@ func (s *Staged) checksum(i int, record []byte) uint32 {
 	return RecordSum(record)
 }
 
-// Holds reports whether r is the row that Seal returned, and no bit of it or its record has flipped since.
+// Holds reports whether r is the row that Name made, and no bit of it or its record has flipped since it was sealed.
 func (s *Staged) Holds(i int, r *row.Row) bool {
 	record := s.record(i)
 	var value *byte
@@ -75,6 +81,35 @@ func (t *Table) SetStaged(slot Slot, from *Staged, i int) {
 	copy(record[versionOffset:], staged[versionOffset:])
 	binary.LittleEndian.PutUint32(record[from.stride:], from.sums[i])
 	t.noteSet(slot, row.Version(binary.LittleEndian.Uint64(staged[versionOffset:])), from.live[i])
+}
+
+// Overwrite is SetStaged for a run of rows from first on, given the likely slot of each row of the batch. The run ends at any row
+// but the usual one: a value, newer than after, for a slot that holds an older value of the same key. It returns where the run ended.
+//
+// No row of the table may be newer than ceiling. A row above that replaces the old one whatever has flipped in it, so that need not be Intact.
+func (t *Table) Overwrite(likely []Slot, from *Staged, first int, after, ceiling row.Version) (end int) {
+	after = max(after, t.restamped)
+	if t.tombstones > 0 {
+		ceiling = math.MaxUint64 // a tombstone whose flag has flipped must be found, or their count would be wrong
+	}
+	for end = first; end < len(likely) && likely[end] != NoSlot && from.live[end] && t.isLive(likely[end]); end++ {
+		record, staged := t.records.record(uint32(likely[end])), from.record(end)
+		version := versionOf(staged)
+		if keyOf(record) != keyOf(staged) || version <= max(after, versionOf(record)) || version <= ceiling && !t.Intact(likely[end]) {
+			break
+		}
+		copy(record[versionOffset:], staged[versionOffset:])
+		binary.LittleEndian.PutUint32(record[len(staged):], from.sums[end])
+		t.newest = max(t.newest, version)
+	}
+	t.writes += uint64(end - first)
+	return end
+}
+
+func keyOf(record []byte) row.Key { return row.Key(binary.LittleEndian.Uint64(record)) }
+
+func versionOf(record []byte) row.Version {
+	return row.Version(binary.LittleEndian.Uint64(record[versionOffset:]))
 }
 
 // rowsAhead is how many rows' work it takes to hide one row's wait for memory.

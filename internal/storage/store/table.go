@@ -174,6 +174,14 @@ func (t *Table) Row(slot Slot) (found row.Row) {
 	return found
 }
 
+// Version returns the version that Row would, and whether the row has a value.
+func (t *Table) Version(slot Slot) (version row.Version, live bool) {
+	if version, live = t.Written(slot), t.isLive(slot); live {
+		version = max(version, t.restamped)
+	}
+	return version, live
+}
+
 // Restamp raises every row that has a value to a version, unless it is newer. It visits
 // none, so a damaged one stays damaged. No value may be Set at an older version afterwards.
 func (t *Table) Restamp(version row.Version) {

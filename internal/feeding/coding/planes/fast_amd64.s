@@ -2,15 +2,6 @@
 
 #include "textflag.h"
 
-// byteOfPlane says in which byte of a plane each of 32 weights has its bit, and bitOfByte which bit that is.
-DATA byteOfPlane<>+0(SB)/8, $0x0000000000000000
-DATA byteOfPlane<>+8(SB)/8, $0x0101010101010101
-DATA byteOfPlane<>+16(SB)/8, $0x0202020202020202
-DATA byteOfPlane<>+24(SB)/8, $0x0303030303030303
-GLOBL byteOfPlane<>(SB), RODATA|NOPTR, $32
-DATA bitOfByte<>+0(SB)/8, $0x8040201008040201
-GLOBL bitOfByte<>(SB), RODATA|NOPTR, $8
-
 // inOrder undoes the interleaving of two rounds of packing.
 DATA inOrder<>+0(SB)/8, $0x0703060205010400
 GLOBL inOrder<>(SB), RODATA|NOPTR, $8
@@ -126,58 +117,5 @@ plane:
 	ADDQ      $32, SI
 	SUBQ      $32, CX
 	JNZ       group
-	VZEROUPPER
-	RET
-
-// PLANE takes the next plane, and makes a byte of minus one for each of its set bits.
-#define PLANE(to) \
-	VPBROADCASTD (SI), to    \
-	VPSHUFB      Y9, to, to  \
-	VPAND        Y10, to, to \
-	VPCMPEQB     Y10, to, to \
-	ADDQ         $4, SI
-
-// ADD moves the n'th eight weights of a group by the steps in the low bytes of from.
-#define ADD(n, from) \
-	VPMOVSXBD from, Y2           \
-	VADDPS    (32*n)(DI), Y8, Y3 \
-	VPADDD    Y2, Y3, Y3         \
-	VSUBPS    Y8, Y3, Y3         \
-	VMOVDQU   Y3, (32*n)(DI)
-
-// func addStepsAVX2(weights *float32, planes *byte, length, count int, offset float32)
-TEXT ·addStepsAVX2(SB), NOSPLIT, $0-36
-	MOVQ         weights+0(FP), DI
-	MOVQ         planes+8(FP), SI
-	MOVQ         length+16(FP), CX
-	MOVQ         count+24(FP), R8
-	VBROADCASTSS offset+32(FP), Y8
-	VMOVDQU      byteOfPlane<>(SB), Y9
-	VPBROADCASTQ bitOfByte<>(SB), Y10
-
-group:
-	PLANE(Y0) // the sign
-	MOVQ R8, BX
-	DECQ BX
-	JZ   add
-
-plane:
-	PLANE(Y1)
-	VPADDB Y0, Y0, Y0
-	VPSUBB Y1, Y0, Y0
-	DECQ   BX
-	JNZ    plane
-
-add:
-	ADD(0, X0)
-	VPSRLDQ      $8, X0, X1
-	ADD(1, X1)
-	VEXTRACTI128 $1, Y0, X0
-	ADD(2, X0)
-	VPSRLDQ      $8, X0, X1
-	ADD(3, X1)
-	ADDQ         $128, DI
-	SUBQ         $32, CX
-	JNZ          group
 	VZEROUPPER
 	RET

@@ -3,6 +3,9 @@ package planes
 import (
 	"encoding/binary"
 	"math"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/model/weight"
 )
 
 // These define the code. The assembly must give the same bytes. All take whole groups.
@@ -50,6 +53,13 @@ func plainSlice(planes []byte, steps []int8, count int) {
 			planes = planes[planeBytes:]
 		}
 	}
+}
+
+// plainDecode turns a packed base into a packed value.
+func (c *Coder) plainDecode(value []byte, format row.Format, base []byte, form Form, planes []byte) {
+	c.bases = weight.Unpack(c.bases[:0], format, base)
+	plainAddSteps(c.bases, planes, int(form.Planes), form.offset())
+	weight.Pack(value[:0], format, c.bases)
 }
 
 // plainAddSteps turns bases into values. It builds eight steps at a time, each in a byte of one integer.

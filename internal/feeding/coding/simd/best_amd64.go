@@ -12,7 +12,8 @@ func detect() Level {
 		return Plain
 	}
 	// Intel has these since Ice Lake, and AMD since Zen 4.
-	if !cpuid.CPU.Supports(cpuid.AVX512F, cpuid.AVX512BW, cpuid.AVX512DQ, cpuid.AVX512VL, cpuid.AVX512VBMI2, cpuid.AVX512VPOPCNTDQ, cpuid.AVX512BITALG) {
+	if !cpuid.CPU.Supports(cpuid.AVX512F, cpuid.AVX512BW, cpuid.AVX512DQ, cpuid.AVX512VL, cpuid.AVX512VBMI2, cpuid.AVX512VPOPCNTDQ, cpuid.AVX512BITALG,
+		cpuid.AVX512VBMI, cpuid.GFNI) {
 		return AVX2
 	}
 	return AVX512
