@@ -77,7 +77,7 @@ func (r *Receiver) apply(context Context, table *rowset.Table, arrived arrivedRo
 			}
 		}
 		if inRuns {
-			if end := p.overwrite(table, slots[:fetched], &arrived, i, ceiling, &arrival); end > i {
+			if end := p.overwrite(table, slots[:fetched], &arrived, i, &arrival); end > i {
 				i = end - 1
 				continue
 			}
@@ -103,9 +103,9 @@ func (r *Receiver) apply(context Context, table *rowset.Table, arrived arrivedRo
 }
 
 // overwrite does what admit and arrivedRows.store would, for a run of staged rows that only give live rows newer values.
-// No feed may need to record them. ceiling is the copy's from before the block. It returns where the run ended.
-func (p *Partition) overwrite(table *rowset.Table, likely []store.Slot, arrived *arrivedRows, first int, ceiling row.Version, arrival *Arrival) (end int) {
-	end = table.Overwrite(likely, arrived.staged, first, p.covered(table), ceiling)
+// No feed may need to record them. It returns where the run ended.
+func (p *Partition) overwrite(table *rowset.Table, likely []store.Slot, arrived *arrivedRows, first int, arrival *Arrival) (end int) {
+	end = table.Overwrite(likely, arrived.staged, first, p.covered(table), p.Rows.Ceiling())
 	for i := first; i < end; i++ {
 		p.noteWrite(arrival, refOf(table, likely[i]), arrived.rows[i].Key, true)
 		p.noteSet(&arrived.rows[i])

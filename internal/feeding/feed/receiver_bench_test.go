@@ -89,7 +89,11 @@ func benchmarkInserts(b *testing.B, shuffled bool) {
 		for round := range slices.Chunk(all, 1<<12) {
 			var blocks []*wire.Message
 			for changes := range slices.Chunk(round, 240) {
-				blocks = append(blocks, h.encode(changes))
+				block := h.encode(changes)
+				if !shuffled {
+					block.GetRows().TableRows = uint32(len(all))
+				}
+				blocks = append(blocks, block)
 			}
 			b.StartTimer()
 			h.receive(b, blocks...)

@@ -180,10 +180,7 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 	if s.hold != nil {
 		return readHeldFrames(s.socket.ctx, s.socket.stream(), s.socket.fail, s.hold, deliver)
 	}
-	return readFrames(s.socket.stream(), func(frame *frameBuffer) error {
-		workers.frame = frame
-		return deliver(frame.bytes)
-	})
+	return readFrames(s.socket.stream(), workers.lendingFrames(deliver))
 }
 
 // send takes turns for as long as the peer has frames, and sleeps when it has none.

@@ -67,6 +67,14 @@ func newWorkers(count int) *workers {
 	return w
 }
 
+// lendingFrames wraps the function that dispatches a frame's messages, so that the frame stays valid until all have been handled.
+func (w *workers) lendingFrames(deliver func(frame []byte) error) func(*frameBuffer) error {
+	return func(frame *frameBuffer) error {
+		w.frame = frame
+		return deliver(frame.bytes)
+	}
+}
+
 // Dispatch is part of [replica.Dispatcher].
 func (w *workers) Dispatch(id partition.CopyID, handle func(*coding.Decoder)) {
 	if len(w.all) < 2 {

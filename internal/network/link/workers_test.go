@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"runtime"
 	"testing"
@@ -31,6 +32,26 @@ func TestAPartitionsMessagesKeepTheirOrderAsWorkersComeAndGo(t *testing.T) {
 	if handled != sent {
 		t.Errorf("handled %v of %v", handled, sent)
 	}
+}
+
+func TestAFrameStaysAsItIsUntilItsMessagesHaveBeenHandled(t *testing.T) {
+	var stream []byte
+	for number := range byte(workerQueue) {
+		stream = append(stream, 1, number)
+	}
+	w, allRead := newWorkers(2), make(chan struct{})
+	w.shared = true
+	_ = readFrames(bytes.NewReader(stream), w.lendingFrames(func(frame []byte) error {
+		number := frame[0]
+		w.Dispatch(partition.BaseModel.Copy(0), func(*coding.Decoder) {
+			if <-allRead; frame[0] != number {
+				t.Errorf("frame %d has been overwritten by frame %d", number, frame[0])
+			}
+		})
+		return nil
+	}))
+	close(allRead)
+	w.close()
 }
 
 func TestOnlyABusyConnectionSharesOutItsMessages(t *testing.T) {

@@ -9,8 +9,11 @@ import (
 // Expect readies the index for keys that arrive in ascending order, in a table that will have so many rows. Without it
 // each stage of them would crowd one end of a segment, which would be rebuilt again and again.
 //
+// The records also take huge pages from the start, for as long as the rest of the rows will fill them.
+//
 // It lays out only the segment of one key, and only if that is empty. It returns the last key of that segment.
 func (t *Table) Expect(key row.Key, rows int) (last row.Key) {
+	t.records.expected = rows
 	x, depth := &t.index, depthFor(rows)
 	s := x.segmentOf(key)
 	for s.isEmpty() && s.depth < depth && s.covers(key) {

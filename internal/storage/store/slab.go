@@ -43,6 +43,8 @@ type Slab struct {
 	gathered int
 	// filling says that a Loader is adding records, and so a huge page is about to be full.
 	filling bool
+	// expected is how many records there will be once a fill has ended, if that has been said. It is only a hint.
+	expected int
 	// issued is how many numbers were ever handed out.
 	issued   uint32
 	nextFree uint32
@@ -103,7 +105,8 @@ func (s *Slab) gather() {
 		makeHuge(mapping[s.gathered:][:hugePage])
 	}
 	// Taking a page before it is written saves 512 faults and a copy. No record but the new one may reach into it yet.
-	canAfford := s.filling && len(s.mappings) > 1 || s.Bytes() >= hugeAhead
+	willFill := s.filling || (s.expected-int(s.issued))*s.stride >= hugePage
+	canAfford := willFill && len(s.mappings) > 1 || s.Bytes() >= hugeAhead
 	justEntered := filled-s.stride <= s.gathered && s.gathered < filled
 	if canAfford && justEntered && s.gathered+hugePage <= len(mapping) {
 		startHuge(mapping[s.gathered:][:hugePage])
@@ -141,6 +144,7 @@ func (s *Slab) Truncate(end uint32) {
 		s.Close()
 		return
 	}
+	s.expected = 0
 	chunks := bits.Len32(end-1) + 1
 	s.reserved = s.reserved[:max(len(s.reserved)-(len(s.chunks)-chunks), 0)]
 	var last reservation

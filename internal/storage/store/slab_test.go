@@ -29,6 +29,24 @@ func TestOnlyFullStretchesBecomeHugePages(t *testing.T) {
 	}
 }
 
+func TestAFillTakesHugePagesAheadOnlyWhileItsRowsWillFillThem(t *testing.T) {
+	const width, expected = 1000, 9000
+	slab := NewSlab(width)
+	defer slab.Close()
+	slab.expected = expected
+	isAhead := func() bool {
+		return len(slab.mappings) > 0 && slab.gathered > max(slab.filled(), toHugePage(slab.mappings[len(slab.mappings)-1]))
+	}
+	wasAhead := false
+	for range expected {
+		slab.Allocate()
+		wasAhead = wasAhead || isAhead()
+	}
+	if !wasAhead || isAhead() {
+		t.Errorf("a page was taken ahead during the fill: %v; and is left part full at its end: %v", wasAhead, isAhead())
+	}
+}
+
 func TestTruncatedSlabsKeepTheRestAndGrowAgainWithZeros(t *testing.T) {
 	for _, width := range []int{4, 257, 5000} {
 		slab := NewSlab(width)

@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
 	"unsafe"
 
@@ -83,23 +82,23 @@ func (t *Table) SetStaged(slot Slot, from *Staged, i int) {
 	t.noteSet(slot, row.Version(binary.LittleEndian.Uint64(staged[versionOffset:])), from.live[i])
 }
 
-// Overwrite is SetStaged for a run of rows from first on, given the likely slot of each row of the batch. The run ends at any row
-// but the usual one: a value, newer than after, for a slot that holds an older value of the same key. It returns where the run ended.
+// Overwrite is SetStaged for a run of rows from first on, given the likely slot of each row of the batch. It returns where the run ended.
 //
-// No row of the table may be newer than ceiling. A row above that replaces the old one whatever has flipped in it, so that need not be Intact.
-func (t *Table) Overwrite(likely []Slot, from *Staged, first int, after, ceiling row.Version) (end int) {
-	after = max(after, t.restamped)
-	if t.tombstones > 0 {
-		ceiling = math.MaxUint64 // a tombstone whose flag has flipped must be found, or their count would be wrong
+// The run ends at any row but the usual one. That has a value and a version above covered. Its slot holds an older
+// value of the same key, which is Intact and no newer than ceiling.
+func (t *Table) Overwrite(likely []Slot, from *Staged, first int, covered, ceiling row.Version) (end int) {
+	if t.restamped != t.restampedCopy {
+		return first
 	}
 	for end = first; end < len(likely) && likely[end] != NoSlot && from.live[end] && t.isLive(likely[end]); end++ {
 		record, staged := t.records.record(uint32(likely[end])), from.record(end)
-		version := versionOf(staged)
-		if keyOf(record) != keyOf(staged) || version <= max(after, versionOf(record)) || version <= ceiling && !t.Intact(likely[end]) {
+		version, held, sum := versionOf(staged), max(versionOf(record), t.restamped), record[len(staged):]
+		if keyOf(record) != keyOf(staged) || version <= max(covered, held) || held > ceiling ||
+			binary.LittleEndian.Uint32(sum) != RecordSum(record[:len(staged)]) {
 			break
 		}
 		copy(record[versionOffset:], staged[versionOffset:])
-		binary.LittleEndian.PutUint32(record[len(staged):], from.sums[end])
+		binary.LittleEndian.PutUint32(sum, from.sums[end])
 		t.newest = max(t.newest, version)
 	}
 	t.writes += uint64(end - first)
