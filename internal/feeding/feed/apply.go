@@ -60,7 +60,9 @@ func (r *Receiver) apply(context Context, table *rowset.Table, arrived arrivedRo
 	if block.GetUndoing() {
 		arrival.Importance = priority.Undoing
 	}
-	arrival.block = p.beginLogging(table, r.toPassOn(context, block), len(rows), context.Back)
+	if arrival.block = p.beginLogging(table, block, len(rows), context.Back); arrival.block != nil {
+		arrival.block.rows = r.toPassOn(context, block)
+	}
 	slots, changed := r.finder.slotsOf(table, rows), p.Changed
 	var recoded []coding.Change
 	if block != nil {
@@ -113,11 +115,9 @@ func (p *Partition) overwrite(table *rowset.Table, likely []store.Slot, arrived 
 	return end
 }
 
-// toPassOn returns the block that has just been decoded, if any, in all the forms that the rest of the site may want.
+// toPassOn returns the block that has just been decoded, in all the forms that the rest of the site may want.
+// It is a copy, since the bytes of a block that has been received are valid only while its message is handled.
 func (r *Receiver) toPassOn(context Context, block *wire.Rows) *wire.Rows {
-	if block == nil || context.Decoder.LocalForm() == nil {
-		return block
-	}
 	return withBytes(block, slices.Concat(block.Block, context.Decoder.LocalForm()))
 }
 

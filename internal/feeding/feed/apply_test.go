@@ -69,7 +69,7 @@ func passedOn(t *testing.T) (*wire.Rows, []coding.Change) {
 		t.Fatal(err)
 	}
 	local := relay.receiver.toPassOn(relay.context, block)
-	if local == block {
+	if len(local.Block) == len(block.Block) {
 		t.Fatal("the relay passes on the link's code")
 	}
 	return local, changes

@@ -60,3 +60,18 @@ func TestARowIsCheckedWhenABlockReplacesIt(t *testing.T) {
 		}
 	}
 }
+
+// A connection reads its next frame into the memory of the last.
+func TestARelayForwardsABlockWhoseMemoryHasBeenUsedAgain(t *testing.T) {
+	r := newRegion(t)
+	host := r.newHost()
+	r.version++
+	r.train(r.from, 0, r.version, 0.001)
+	r.imported.send()
+	received := r.imported.inFlight
+	r.imported.deliver()
+	for _, message := range received {
+		clear(message.GetRows().GetBlock())
+	}
+	host.expectOnlyForwarded()
+}

@@ -1,6 +1,8 @@
 package mux
 
 import (
+	"sync"
+
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -8,8 +10,8 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 )
 
-// Nearly all of a frame is blocks, and protobuf would copy each to the heap. A node that keeps no block would
-// spend a seventh of its time on making and collecting those copies. So with Options.BorrowsBlocks protobuf
+// Nearly all of a frame is blocks, and protobuf would copy each to the heap. A host would spend
+// a seventh of its time on making and collecting those copies. So protobuf
 // is given the frame without its blocks, and each message is then pointed at its block in the frame itself.
 
 // These lead from a message to its block, which it has either by itself or inside a Forwarded.
@@ -30,8 +32,13 @@ type borrower struct {
 	blocks [][]byte
 }
 
-// unmarshal is unmarshalCopying, except that the frame's blocks alias encoded.
-func (b *borrower) unmarshal(encoded []byte, frame *wire.Frame) error {
+// borrowers is shared, since a relay may have thousands of connections.
+var borrowers = sync.Pool{New: func() any { return new(borrower) }}
+
+// unmarshalBorrowing is unmarshalCopying, except that the frame's blocks alias encoded.
+func unmarshalBorrowing(encoded []byte, frame *wire.Frame) error {
+	b := borrowers.Get().(*borrower)
+	defer borrowers.Put(b)
 	b.outline, b.blocks = b.outline[:0], b.blocks[:0]
 	for len(encoded) > 0 {
 		number, field, contents, err := nextField(encoded)
@@ -48,7 +55,6 @@ func (b *borrower) unmarshal(encoded []byte, frame *wire.Frame) error {
 			return err
 		}
 	}
-	defer clear(b.blocks)
 	if err := unmarshalCopying(b.outline, frame); err != nil {
 		return err
 	}

@@ -35,12 +35,10 @@ func TestOnlyTheBlocksOfAFrameAreBorrowed(t *testing.T) {
 	if err := unmarshalCopying(encoded, &copied); err != nil {
 		t.Fatal(err)
 	}
-	b := new(borrower)
-	if err := b.unmarshal(encoded, &borrowed); err != nil || !proto.Equal(&borrowed, &copied) {
+	if err := unmarshalBorrowing(encoded, &borrowed); err != nil || !proto.Equal(&borrowed, &copied) {
 		t.Fatalf("the frame differs from what protobuf makes of it, and the error is %v", err)
 	}
 	clear(encoded)
-	clear(b.outline)
 	for _, message := range copied.Messages {
 		clear(message.GetRows().GetBlock())
 		clear(message.GetForwarded().GetRows().GetBlock())
@@ -55,10 +53,9 @@ func FuzzBorrowingTakesTheFramesThatProtobufDoes(f *testing.F) {
 	for _, length := range []int{0, 30, 31, 100, 500, len(whole)} {
 		f.Add(whole[:length])
 	}
-	b := new(borrower) // shared, so that nothing may linger from frame to frame
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var borrowed, copied wire.Frame
-		got, want := b.unmarshal(encoded, &borrowed), unmarshalCopying(encoded, &copied)
+		got, want := unmarshalBorrowing(encoded, &borrowed), unmarshalCopying(encoded, &copied)
 		if (got == nil) != (want == nil) || got == nil && len(borrowed.Messages) != len(copied.Messages) {
 			t.Fatalf("borrowing gives %d messages and %v, and protobuf %d and %v", len(borrowed.Messages), got, len(copied.Messages), want)
 		}

@@ -44,9 +44,6 @@ type Options struct {
 	Incarnation uint64
 	// Serving says that lookups wait while the remote node applies a frame, so that frames must be small.
 	Serving bool
-	// BorrowsBlocks says that this node keeps no block once it has handled its message. Blocks then alias the bytes that
-	// Receive was given, which must stay as they are until all of that frame's messages have been handled.
-	BorrowsBlocks bool
 	// Ration is the node's, or nil. It limits the connections that are Serving.
 	Ration *Ration
 	// MaxReport is the size of the largest status report that the remote node may send.
@@ -77,8 +74,6 @@ type Conn struct {
 	bulk bool
 	// joined is the parts that have come of a message. Only Receive uses it.
 	joined []byte
-	// borrower is for Options.BorrowsBlocks. Only Receive uses it.
-	borrower borrower
 
 	// Only Next uses these.
 	// served is that of the class that had the last turn, as of that turn's start.
@@ -172,13 +167,11 @@ func (c *Conn) Rate() float64 {
 }
 
 // Receive takes in a frame. After an error, close the connection.
+//
+// The blocks of its messages alias encoded, which must stay as it is until the endpoint has handled them all.
 func (c *Conn) Receive(now time.Duration, encoded []byte) error {
 	var frame wire.Frame
-	unmarshal := unmarshalCopying
-	if c.options.BorrowsBlocks {
-		unmarshal = c.borrower.unmarshal
-	}
-	if err := c.decodeFrame(encoded, &frame, unmarshal); err != nil {
+	if err := c.decodeFrame(encoded, &frame); err != nil {
 		return fmt.Errorf("malformed frame from %s: %w", c.options.Name, err)
 	}
 	if !c.mayHaveSent(now, frame.Echo) || !c.mayHaveSent(now, frame.Backing.GetPing()) {

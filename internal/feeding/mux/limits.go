@@ -37,7 +37,7 @@ var (
 )
 
 // decodeFrame decodes a frame, unless it is over a limit.
-func (c *Conn) decodeFrame(encoded []byte, frame *wire.Frame, unmarshal func([]byte, *wire.Frame) error) error {
+func (c *Conn) decodeFrame(encoded []byte, frame *wire.Frame) error {
 	messages, healthBytes, claimsBytes := 0, 0, 0
 	for rest := encoded; len(rest) > 0; {
 		field, _, length := protowire.ConsumeField(rest)
@@ -63,7 +63,7 @@ func (c *Conn) decodeFrame(encoded []byte, frame *wire.Frame, unmarshal func([]b
 	if claimsBytes > c.options.MaxReport {
 		return fmt.Errorf("its claims have %d bytes, and the limit is %d", claimsBytes, c.options.MaxReport)
 	}
-	if err := unmarshal(encoded, frame); err != nil {
+	if err := unmarshalBorrowing(encoded, frame); err != nil {
 		return err
 	}
 	for _, message := range frame.Messages {

@@ -73,7 +73,7 @@ func (c *Conn) joinPart(frame *wire.Frame) error {
 		return nil
 	}
 	var whole wire.Frame
-	if err := c.decodeFrame(c.joined, &whole, unmarshalCopying); err != nil {
+	if err := c.decodeFrame(c.joined, &whole); err != nil {
 		return err
 	}
 	if len(whole.Messages) != 1 {

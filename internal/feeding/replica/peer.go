@@ -113,7 +113,6 @@ func (n *Node) Connect(now time.Duration, remote Identity, wake func()) *Peer {
 	}
 	// Any node of a region may answer lookups. Between sites, small frames would cost too many bytes.
 	options.Serving = remote.Role == Host || remote.Role == Relay && p.Local()
-	options.BorrowsBlocks = n.options.Self.Role == Host // which feeds nobody, and so logs no block
 	if remote.Role == Host {
 		options.MaxReport = MaxHostReport
 	}
