@@ -19,6 +19,6 @@ A forward hook came first: it missed plain reads, and broke `torch.jit.script`. 
 
 **Compiled calls, and results mixed with other tensors.** [A cache is now judged where it is read](../caches-outside-the-model.md), however it was made. `test_a_result_that_a_later_compiled_call_caches_outside_the_model_raises` passes.
 
-**What remains.** A cache that is no tensor: `test_a_cache_outside_the_model_that_is_no_tensor_raises` is expected to fail. That entry names the search's other limits.
-Such a cache cannot be told from a log beside some constants, since PyTorch runs the same operations on the same bytes in both. Refusing both works only if every call is traced, and none is compiled.
-It would also refuse each model that branches on `gate.item()`, or logs a norm.
+**Numbers.** A cache that is no tensor is now [judged where it is written](../caches-outside-the-model.md#numbers), and `test_a_cache_outside_the_model_that_is_no_tensor_raises` passes.
+
+**What remains.** `test_a_cache_of_numbers_that_come_from_an_input_too_raises` and `test_a_cache_of_numbers_that_an_untraced_call_has_filled_raises` are expected to fail. That entry says why, and names the search's other limits.
