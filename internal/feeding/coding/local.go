@@ -203,36 +203,36 @@ func (d *Decoder) decodeLocal(block []byte, t row.Table, receiver Receiver) ([]r
 	if !ok {
 		return nil, ErrMalformed
 	}
-	d.firstKeys = b.appendKeysOfBases(d.firstKeys[:0])
-	d.bases = slices.Grow(d.bases[:0], len(d.firstKeys))[:len(d.firstKeys)]
+	// A row that needs no base has its old value fetched too, since storing it will need that.
+	d.firstKeys = d.firstKeys[:0]
+	for i := range b.rows {
+		d.firstKeys = append(d.firstKeys, row.Key(binary.LittleEndian.Uint64(b.head(i))))
+	}
+	d.bases = slices.Grow(d.bases[:0], b.rows)[:b.rows]
 	receiver.Values(d.bases, d.firstKeys)
-	for _, base := range d.bases[:min(basesAhead, len(d.bases))] {
+	for _, base := range d.bases[:min(basesAhead, b.rows)] {
 		prefetch.Bytes(base)
 	}
 	d.rows = slices.Grow(d.rows[:0], b.rows)[:b.rows]
 	d.staged.Reset(t, b.rows)
 	// Each row is checked only after the next has been decoded. Its bytes have reached the cache by then, and reading them does not stall.
-	bases := d.bases
-	for i := range b.rows + 1 {
-		if i < b.rows {
-			head := b.head(i)
-			form := planes.Form{Planes: head[headKind], Unit: head[headUnit]}
-			var base []byte
-			if form.Planes <= planes.Most && len(bases) > 0 {
-				if len(bases) > basesAhead {
-					prefetch.Bytes(bases[basesAhead])
-				}
-				base, bases = bases[0], bases[1:]
-			}
-			key, version := b.name(head)
-			d.staged.Name(i, key, version, form.Planes != localDeleted, &d.rows[i])
-			if b.values, ok = d.takeLocalValue(d.staged.Value(i), t, base, form, b.values); !ok {
-				return nil, ErrMalformed
-			}
+	for i := range b.rows {
+		if i+basesAhead < b.rows {
+			prefetch.Bytes(d.bases[i+basesAhead])
+		}
+		head := b.head(i)
+		form := planes.Form{Planes: head[headKind], Unit: head[headUnit]}
+		key, version := b.name(head)
+		d.staged.Name(i, key, version, form.Planes != localDeleted, &d.rows[i])
+		if b.values, ok = d.takeLocalValue(d.staged.Value(i), t, d.bases[i], form, b.values); !ok {
+			return nil, ErrMalformed
 		}
 		if i > 0 && !d.sealLocalRow(i-1, t, &b, receiver) {
 			return nil, ErrBase
 		}
+	}
+	if b.rows > 0 && !d.sealLocalRow(b.rows-1, t, &b, receiver) {
+		return nil, ErrBase
 	}
 	// This comes last, so that it covers the heads as they were read.
 	trailer := b.heads[len(b.heads)-trailerBytes:]
@@ -255,15 +255,6 @@ func (d *Decoder) sealLocalRow(i int, t row.Table, b *localBlock, receiver Recei
 	d.staged.Name(i, key, 0, false, r)
 	d.staged.Seal(i)
 	return receiver.Ignores(key, version)
-}
-
-func (b *localBlock) appendKeysOfBases(keys []row.Key) []row.Key {
-	for i := range b.rows {
-		if head := b.head(i); head[headKind] <= planes.Most {
-			keys = append(keys, row.Key(binary.LittleEndian.Uint64(head)))
-		}
-	}
-	return keys
 }
 
 // takeLocalValue fills value from the start of coded, and returns the rest. Without the base that it needs, it leaves value as it was.

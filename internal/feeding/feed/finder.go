@@ -16,7 +16,7 @@ type finder struct {
 	table *rowset.Table
 	// covered is a version up to which the copy takes no more rows.
 	covered row.Version
-	// bases holds the slots of the bases that were found, in order. They are good until the table is next written.
+	// bases holds the slots of the bases that were found, in order, or those of all the rows of a block in the local form. They are good until the table is next written.
 	bases  []store.Slot
 	writes uint64
 	// slots, others and keys are working memory.
