@@ -7,6 +7,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/prefetch"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 	"github.com/larkfeed/freshet/internal/storage/store"
 )
@@ -30,6 +31,8 @@ type Block struct {
 type Scratch struct {
 	encoder coding.Encoder
 	batch   []*entry
+	slots   []store.Slot
+	keys    []row.Key
 	changes []coding.Change
 	data    []byte
 }
@@ -152,14 +155,17 @@ func (l *Log) learnShare(coded, raw int) {
 }
 
 func (l *Log) codeBlock(rows *rowset.Set, table *rowset.Table, entries []*entry, scratch *Scratch) Block {
+	scratch.slots, scratch.keys = scratch.slots[:0], scratch.keys[:0]
 	for _, e := range entries {
-		table.PrefetchRow(store.Slot(e.Slot), true)
-		table.PrefetchIndex(e.Key)
+		scratch.slots, scratch.keys = append(scratch.slots, store.Slot(e.Slot)), append(scratch.keys, e.Key)
 	}
+	table.PrefetchIndexes(scratch.keys)
 	// No prefix shorter than this would be cheaper to send.
 	leastPrefix := max(row.RangeBits(table.Len(), 2), 1)
 	changes, bases := scratch.changes[:0], 0
-	for _, e := range entries {
+	for i, e := range entries {
+		table.PrefetchAhead(scratch.slots, i)
+		prefetch.Bytes(l.baseOf(e))
 		e.setBlock(l.blocks.end())
 		change := coding.Change{Row: table.Row(store.Slot(e.Slot)), Base: l.baseOf(e)}
 		if change.Base != nil {
