@@ -22,6 +22,8 @@ const (
 	ExactAfter
 	// yields says that 8 bytes come before the flags: Publish.YieldsAbove.
 	yields
+	// packed says that the values are as package packing has them; see packed.go.
+	packed
 )
 
 // Provisional has the next write of each row so far take a version, even if its bytes stay. Every new rescue has it.

@@ -24,8 +24,6 @@ const (
 	// KindMerged is followed by publishes and openings, each as | 4 bytes: length | entry |. They are applied in turn,
 	// exactly as if each had a place of its own in the log, and share only the costs of Raft and of the disk.
 	KindMerged = 27
-	// KindPacked is a publish or a merged entry in fewer bytes; see packed.go. It is applied exactly as that entry would be.
-	KindPacked = 28
 	// KindRetryQuery is followed by the head and the writer of a publish, without its rows. It changes nothing.
 	KindRetryQuery = 90
 )

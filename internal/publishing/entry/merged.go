@@ -51,13 +51,10 @@ func Parts(entry []byte) (parts [][]byte) {
 	return parts
 }
 
-// Unmerged yields a log's entries, with each packed one expanded, and each merged one replaced by its parts.
+// Unmerged yields a log's entries, with each merged one replaced by its parts.
 func Unmerged(entries iter.Seq2[[]byte, error]) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for entry, err := range entries {
-			if err == nil && entry[0] == KindPacked {
-				entry, err = Expand(nil, entry)
-			}
 			if err != nil {
 				yield(nil, err)
 				return

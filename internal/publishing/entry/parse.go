@@ -3,6 +3,8 @@ package entry
 import (
 	"encoding/binary"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -11,7 +13,8 @@ type Publish struct {
 	// Kind is KindPublish for a flagged publish too.
 	Kind byte
 	Head
-	Flags                            Flags
+	Flags Flags
+	// Values and Rows are not to be read until the publish has been through Expand.
 	Writer, Keys, Importance, Values []byte
 	// Rows is Keys, Importance and Values together, which is what the fingerprint covers.
 	Rows []byte
@@ -29,6 +32,9 @@ func (p Publish) Len() int { return len(p.Keys) / 8 }
 func (p Publish) Key(position int) row.Key {
 	return row.Key(binary.LittleEndian.Uint64(p.Keys[8*position:]))
 }
+
+// HasFingerprint reports whether the rows are those that the head describes.
+func (p Publish) HasFingerprint() bool { return xxh3.Hash(p.Rows) == p.Fingerprint }
 
 // Parse reads an entry of any kind that has a Head and rows, which may be none.
 func Parse(entry []byte) (p Publish, err error) {
@@ -54,6 +60,9 @@ func Parse(entry []byte) (p Publish, err error) {
 	p.Keys, p.Importance, p.Values = body[:keyBytes], body[keyBytes:][:importanceBytes], body[keyBytes+importanceBytes:]
 	isLayer := p.Table.Dense() && p.Writes == 1 && len(p.Values) > 0 && len(p.Values) <= row.MaxDenseBytes
 	areRows := (!p.Table.Dense() || p.Writes == 0) && len(p.Values) == int(p.Writes)*p.Table.Width()
+	if p.Has(packed) {
+		isLayer, areRows = false, mayPack(p.Table, int(p.Writes))
+	}
 	if p.YieldsAbove != 0 && p.WriterBytes == 0 || keyBytes > 0 && !p.Table.Valid() || !isLayer && !areRows {
 		return p, ErrMalformed
 	}

@@ -126,6 +126,11 @@ func AppendPublish(front []byte, wall time.Time, stamp Stamp, b batch.Batch, sha
 // Publishes reports whether an entry from EncodePublish, with or without flags, still has just the changes of a batch.
 func Publishes(entry []byte, b batch.Batch) bool {
 	p, err := Parse(entry)
+	if err == nil {
+		var memory *Expansion
+		memory, err = p.Expand()
+		defer memory.Free()
+	}
 	if err != nil || p.Kind != KindPublish || p.Table != b.Table || int(p.Writes) != len(b.IDs) || int(p.Deletes) != len(b.Deletes) {
 		return false
 	}
@@ -134,7 +139,7 @@ func Publishes(entry []byte, b batch.Batch) bool {
 			return false
 		}
 	}
-	return bytes.Equal(p.Values, b.Values)
+	return bytes.Equal(p.Values, b.Values) && (!p.Has(packed) || p.HasFingerprint())
 }
 
 // HasStamp reports whether an entry from EncodePublish or EncodeOpen still has a stamp.

@@ -60,12 +60,6 @@ func VerifyChecksum(data []byte) (entry []byte, intact bool) {
 	return entry, data[0] == checksumMark && checksum == wal.Checksum(entry)
 }
 
-// ChecksumOf returns the checksum that an entry has been given. It checks nothing.
-func ChecksumOf(data []byte) uint32 {
-	checksum, _ := cutChecksum(data)
-	return checksum
-}
-
 // cutChecksum returns an entry's checksum and the rest. It checks nothing.
 // Raft's own entries, which are small, have no checksum until this makes one.
 func cutChecksum(data []byte) (checksum uint32, entry []byte) {

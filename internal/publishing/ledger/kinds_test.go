@@ -21,7 +21,7 @@ func kindsIn(t *testing.T, file, function string) []string {
 func TestAGuessKnowsEveryKindOfEntry(t *testing.T) {
 	// A merged entry is taken apart first. The others give no row a value, and delete none.
 	harmless := []string{
-		"KindMerged", "KindPacked", "KindRetryQuery", "KindExpiryClock", "KindGrids", "KindRollback", "KindTerm", "KindOverride", "KindWitness", "KindRegister",
+		"KindMerged", "KindRetryQuery", "KindExpiryClock", "KindGrids", "KindRollback", "KindTerm", "KindOverride", "KindWitness", "KindRegister",
 		"KindKey", "KindSalvage", "KindReopen", "KindRetiredSources", "KindRetiredForgotten", "KindNotes", "KindBeginDigest", "KindStepDigest",
 		"KindOldKey", "KindResume", "KindForeignSalvage", "KindComparison", "KindImport", "KindTrainers",
 	}

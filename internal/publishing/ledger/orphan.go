@@ -10,8 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -145,13 +143,15 @@ func (g *guesser) takeDrop(data []byte) {
 
 func (g *guesser) takeRows(p publish) {
 	version, stamped := g.nextVersion(p.Second), len(p.Writer) > 0
+	memory, err := g.takeWrites(&p)
+	defer memory.Free()
 	switch {
 	case p.Kind == entry.KindOpen:
 		if g.whole {
 			g.writers.opened[string(p.Writer)] = max(g.writers.opened[string(p.Writer)], p.Epoch)
 		}
 		return
-	case xxh3.Hash(p.Rows) == p.Fingerprint && !g.isStopped(p) && (!stamped || g.writers.admits(p)) && g.sortWrites(p) == nil:
+	case err == nil && !g.isStopped(p) && (!stamped || g.writers.admits(p)):
 		for i, held := range g.copies {
 			if p.Kind == entry.KindExpire { // a row that this log has written may have been too young by then
 				g.writes[i] = slices.DeleteFunc(g.writes[i], func(write exporter.Write) (written bool) {

@@ -9,7 +9,6 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
-	"github.com/larkfeed/freshet/internal/publishing/wal"
 )
 
 // packedPublish sets a thousand rows to the weights 1 and 0.
@@ -19,9 +18,8 @@ func packedPublish(t *testing.T, stamp entry.Stamp) []byte {
 		b.IDs = append(b.IDs, id)
 	}
 	data, err := entry.EncodePublish(noon, stamp, b, shape, 0)
-	data = entry.WithFlags(data, entry.SkipUnchanged)
-	packed, saves := entry.AppendPacked(nil, data, wal.Checksum(data))
-	if err != nil || !saves {
+	packed := entry.WithPackedValues(data, b, entry.SkipUnchanged)
+	if err != nil || len(packed) >= len(data) {
 		t.Fatalf("%d bytes were packed to %d: %v", len(data), len(packed), err)
 	}
 	return packed
@@ -45,7 +43,7 @@ func TestAPackedEntryIsAppliedAndRefusedLikeAnyOther(t *testing.T) {
 	}
 	f.apply(stamp(5, 0), 0, nil)
 	first, err := f.Apply(0, packed)
-	again, retryErr := f.Apply(0, packed)
+	again, retryErr := f.Apply(0, entry.Amend(0, packed, entry.SkipUnchanged, 0))
 	if err != nil || retryErr != nil || first == 0 || again != first {
 		t.Fatalf("version %d (%v), and %d for a retry (%v)", first, err, again, retryErr)
 	}
@@ -54,12 +52,15 @@ func TestAPackedEntryIsAppliedAndRefusedLikeAnyOther(t *testing.T) {
 
 // The other members have applied the entry. One that only refused it would go on with other rows and other versions.
 func TestAMemberThatCannotExpandAnEntryAppliesNoMore(t *testing.T) {
-	f, packed := newFixture(t), packedPublish(t, entry.Stamp{})
-	packed[len(packed)/2] ^= 1
-	if _, err := f.Apply(0, packed); !errors.Is(err, group.ErrNotLeader) {
-		t.Errorf("the damaged entry gave %v", err)
+	const keyBytes = 8 * 1000
+	for name, at := range map[string]int{"a key": 100, "a group's width": keyBytes, "a weight": keyBytes + 100} {
+		f, packed := newFixture(t), packedPublish(t, entry.Stamp{})
+		packed[1+entry.HeadBytes+at] ^= 1
+		if _, err := f.Apply(0, packed); !errors.Is(err, group.ErrNotLeader) {
+			t.Errorf("a flipped bit in %s gave %v", name, err)
+		}
+		f.apply(stamp(5, 0), 0, group.ErrNotLeader)
 	}
-	f.apply(stamp(5, 0), 0, group.ErrNotLeader)
 }
 
 func TestAGuessExpandsPackedEntries(t *testing.T) {

@@ -5,8 +5,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -55,12 +53,17 @@ func (l *Ledger) commit(now time.Duration, data []byte, by author) (version row.
 	}
 	defer l.clearWrites()
 	l.unchanged = Unchanged{}
-	if err := l.sortWrites(p); err != nil {
+	memory, err := l.takeWrites(&p)
+	defer func() {
+		// A packed publish had its fingerprint on the leader. If a refusal may come of its loss here, the other members have not refused.
+		if err != nil && p.IsPacked() && !p.HasFingerprint() {
+			l.MarkDamaged()
+			version, err = 0, group.ErrNotLeader // the entry will be applied after the reload
+		}
+		memory.Free()
+	}()
+	if err != nil {
 		return 0, err
-	}
-	// Not before: the rows' own checksums take over from this one.
-	if p.Kind != entry.KindOpen && xxh3.Hash(p.Rows) != p.Fingerprint {
-		return 0, batch.ErrDamaged
 	}
 	if len(p.Writer) > 0 && !l.writers.sound(p.Writer) {
 		l.MarkDamaged()
@@ -102,6 +105,18 @@ func (l *Ledger) commit(now time.Duration, data []byte, by author) (version row.
 	l.setChanges(l.changes.afterPublish(next, p))
 	l.noteDate(next, p.Second)
 	return next, l.writeRows(now, p, next)
+}
+
+// takeWrites expands p, and fills writes with its rows. They may lie in memory, which the caller must free even after an error.
+func (l *Ledger) takeWrites(p *publish) (memory *entry.Expansion, err error) {
+	if memory, err = p.Expand(); err == nil {
+		err = l.sortWrites(*p)
+	}
+	// Not before: the rows' own checksums take over from this one.
+	if err == nil && p.Kind != entry.KindOpen && !p.HasFingerprint() {
+		err = batch.ErrDamaged
+	}
+	return memory, err
 }
 
 // sortWrites fills writes with the rows of p.

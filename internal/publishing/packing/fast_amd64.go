@@ -35,6 +35,15 @@ func split(to *weights, from []byte, width int, factor float32) {
 	splitAVX2(to, &from[:width*bytesPerBit][0], width, factor)
 }
 
+// splitToFP16 is split and weight.Pack in one pass. It reports false if the processor cannot do that.
+func splitToFP16(to, from []byte, width int, factor float32) (done bool) {
+	if simd.Active == simd.Plain {
+		return false
+	}
+	splitToFP16AVX2(&to[:2*groupWeights][0], &from[:width*bytesPerBit][0], width, factor)
+	return true
+}
+
 //go:noescape
 func largestMagnitudeAVX2(from *weights) uint32
 
@@ -43,10 +52,13 @@ func largestMagnitudeAVX2(from *weights) uint32
 //go:noescape
 func toIntegersAVX2(to *integers, from *weights, factor, inverse float32) (used, wrong uint32)
 
-// In these two, width is from 1 to 31.
+// In these three, width is from 1 to wordBits.
 
 //go:noescape
 func joinAVX2(to *byte, from *integers, width int)
 
 //go:noescape
 func splitAVX2(to *weights, from *byte, width int, factor float32)
+
+//go:noescape
+func splitToFP16AVX2(to, from *byte, width int, factor float32)

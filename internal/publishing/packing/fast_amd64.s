@@ -82,76 +82,110 @@ TEXT ·joinAVX2(SB), NOSPLIT, $0-24
 	MOVQ  to+0(FP), DI
 	MOVQ  from+8(FP), SI
 	MOVQ  width+16(FP), DX
-	SPREAD(DX, X4, Y4)
-	MOVL  $32, AX
-	SPREAD(AX, X5, Y5)
+	VMOVQ DX, X4
+	MOVL  $16, AX
+	VMOVQ AX, X5
 	VPXOR Y0, Y0, Y0       // the words that are being filled
-	VPXOR Y1, Y1, Y1       // how many of their bits are, which BX says too
+	VPXOR X1, X1, X1       // how many of their bits are, which BX says too
 	XORL  BX, BX
 	XORL  CX, CX
 
 next:
 	VMOVDQU (SI)(CX*1), Y2
-	VPSRLVD Y1, Y2, Y3
+	VPSRLD  $16, Y2, Y2
+	VPOR    32(SI)(CX*1), Y2, Y2
+	VPSRLW  X1, Y2, Y3
 	VPOR    Y3, Y0, Y0
 	ADDQ    DX, BX
-	CMPQ    BX, $32
+	CMPQ    BX, $16
 	JB      placed
 	VMOVDQU Y0, (DI)
 	ADDQ    $32, DI
-	SUBQ    $32, BX
-	VPSUBD  Y1, Y5, Y3
-	VPSLLVD Y3, Y2, Y0     // what did not fit
-	VPSUBD  Y5, Y1, Y1
+	SUBQ    $16, BX
+	VPSUBQ  X1, X5, X3
+	VPSLLW  X3, Y2, Y0     // what did not fit
+	VPSUBQ  X5, X1, X1
 
 placed:
-	VPADDD Y4, Y1, Y1
-	ADDQ   $32, CX
+	VPADDQ X4, X1, X1
+	ADDQ   $64, CX
 	CMPQ   CX, $GROUP
 	JB     next
 	VZEROUPPER
 	RET
 
-// An integer is read from the word in which it begins and the one in which it ends. If those
-// are the same, what the second read adds lies below the integer's bits, and is masked off.
-//
+// BEGIN_SPLIT takes the width in DX. It sets the first width bits of every 32 in Y7.
+// X1 and BX are the bit of its lane at which an integer begins.
+#define BEGIN_SPLIT \
+	VMOVQ    DX, X4; \
+	MOVL     $16, AX; \
+	VMOVQ    AX, X5; \
+	MOVL     $15, AX; \
+	VMOVQ    AX, X6; \
+	VPCMPEQD Y7, Y7, Y7; \
+	VPSUBQ   X4, X5, X3; \
+	VPSLLW   X3, Y7, Y7; \
+	VPSLLD   $16, Y7, Y7; \
+	VPXOR    X1, X1, X1; \
+	XORL     BX, BX; \
+	XORL     CX, CX
+
+// SPLIT leaves the next 16 weights in Y3 and Y0, given the factor in Y8. An integer is read from the word in which it begins and
+// the one in which it ends. If those are the same, what the second read adds lies below the integer's bits, and is masked off.
+#define SPLIT \
+	MOVQ      BX, R8; \
+	ADDQ      DX, BX; \
+	LEAQ      -1(BX), R9; \
+	ANDQ      $-16, R8; \
+	ANDQ      $-16, R9; \
+	VPAND     X6, X1, X2; \
+	VPADDQ    X4, X1, X1; \
+	VMOVDQU   (SI)(R8*2), Y0; \
+	VMOVDQU   (SI)(R9*2), Y3; \
+	VPSLLW    X2, Y0, Y0; \
+	VPSUBQ    X2, X5, X2; \
+	VPSRLW    X2, Y3, Y3; \
+	VPOR      Y3, Y0, Y0; \
+	VPSLLD    $16, Y0, Y3; \
+	VPAND     Y7, Y0, Y0; \
+	VPAND     Y7, Y3, Y3; \
+	VCVTDQ2PS Y0, Y0; \
+	VCVTDQ2PS Y3, Y3; \
+	VMULPS    Y8, Y0, Y0; \
+	VMULPS    Y8, Y3, Y3
+
 // func splitAVX2(to *weights, from *byte, width int, factor float32)
 TEXT ·splitAVX2(SB), NOSPLIT, $0-28
 	MOVQ         to+0(FP), DI
 	MOVQ         from+8(FP), SI
 	MOVQ         width+16(FP), DX
 	VBROADCASTSS factor+24(FP), Y8
-	SPREAD(DX, X4, Y4)
-	MOVL         $32, AX
-	SPREAD(AX, X5, Y5)
-	VPCMPEQD     Y7, Y7, Y7
-	VPADDD       Y7, Y5, Y6        // 31
-	VPSUBD       Y4, Y5, Y3
-	VPSLLVD      Y3, Y7, Y7        // the first width bits
-	VPXOR        Y1, Y1, Y1        // the bit of its lane at which the integer begins, which BX says too
-	XORL         BX, BX
-	XORL         CX, CX
+	BEGIN_SPLIT
 
 next:
-	MOVQ      BX, R8
-	ADDQ      DX, BX
-	LEAQ      -1(BX), R9
-	ANDQ      $-32, R8             // 32 bits of a lane take 32 bytes of the group
-	ANDQ      $-32, R9
-	VPAND     Y6, Y1, Y2
-	VPADDD    Y4, Y1, Y1
-	VMOVDQU   (SI)(R8*1), Y0
-	VMOVDQU   (SI)(R9*1), Y3
-	VPSLLVD   Y2, Y0, Y0
-	VPSUBD    Y2, Y5, Y2
-	VPSRLVD   Y2, Y3, Y3
-	VPOR      Y3, Y0, Y0
-	VPAND     Y7, Y0, Y0
-	VCVTDQ2PS Y0, Y0
-	VMULPS    Y8, Y0, Y0
-	VMOVUPS   Y0, (DI)(CX*1)
+	SPLIT
+	VMOVUPS Y3, (DI)(CX*1)
+	VMOVUPS Y0, 32(DI)(CX*1)
+	ADDQ    $64, CX
+	CMPQ    CX, $GROUP
+	JB      next
+	VZEROUPPER
+	RET
+
+// func splitToFP16AVX2(to, from *byte, width int, factor float32)
+TEXT ·splitToFP16AVX2(SB), NOSPLIT, $0-28
+	MOVQ         to+0(FP), DI
+	MOVQ         from+8(FP), SI
+	MOVQ         width+16(FP), DX
+	VBROADCASTSS factor+24(FP), Y8
+	BEGIN_SPLIT
+
+next:
+	SPLIT
+	VCVTPS2PH $0, Y3, (DI)(CX*1)
+	VCVTPS2PH $0, Y0, 16(DI)(CX*1)
 	ADDQ      $32, CX
-	CMPQ      CX, $GROUP
+	CMPQ      CX, $(GROUP/2)
 	JB        next
 	VZEROUPPER
 	RET

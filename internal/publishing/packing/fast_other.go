@@ -11,3 +11,5 @@ func toIntegers(to *integers, from *weights, factor float32) (used uint32, exact
 func join(to []byte, from *integers, width int) { plainJoin(to, from, width) }
 
 func split(to *weights, from []byte, width int, factor float32) { plainSplit(to, from, width, factor) }
+
+func splitToFP16([]byte, []byte, int, float32) (done bool) { return false }

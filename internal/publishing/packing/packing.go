@@ -10,13 +10,13 @@
 //
 // The exponent is that of the group's largest weight as a float32, with its bias. A weight's integer is the weight times
 // 2^(30-exponent), which fills an int32 from the top. Only its first bits are stored, since the others are zero in the whole group.
-// Weight i belongs to lane i%8. A lane's bits are strung together, the highest first, in words of 32 bits, and the lanes' words alternate.
+// That is at most 16 bits. Weight i belongs to lane i%16. A lane's bits are strung together, the highest first, in little-endian
+// words of 16 bits. The lanes' words alternate, in the order 0, 8, 1, 9 and so on.
 package packing
 
 import (
 	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/model/weight"
@@ -24,9 +24,13 @@ import (
 
 const (
 	groupWeights = 256
-	lanes        = 8
+	lanes        = 16
+	wordBits     = 16
 	// bytesPerBit is what one bit of every weight in a group takes.
 	bytesPerBit = groupWeights / 8
+
+	// mostGain is the most by which values are made shorter. Limits on the bytes in a log, or on their way to it, also bound the work of applying them.
+	mostGain = 4
 
 	fractionBits, exponentBias = 23, 127
 	// Between these exponents, both the factor that makes an integer and the one that undoes it are normal numbers.
@@ -43,38 +47,42 @@ func Packs(format row.Format) bool {
 	return format == row.FP32 || format == row.FP16 || format == row.BF16
 }
 
-// MostBytes returns the most that so many bytes of values can take when they are packed.
-func MostBytes(valueBytes int) int { return valueBytes + valueBytes/groupWeights }
-
-// Append appends the packed form of some values, whose format it Packs.
-func Append(dst []byte, format row.Format, values []byte) []byte {
+// Pack writes the packed form of some values, whose format it Packs, at the start of room, and returns its length. It reports false if that does not fit.
+func Pack(room []byte, format row.Format, values []byte) (length int, fits bool) {
 	var floats weights
 	var whole integers
-	dst = slices.Grow(dst, MostBytes(len(values)))
 	for size := format.Bytes(groupWeights); len(values) >= size; values = values[size:] {
 		weight.Unpack(floats[:0], format, values[:size])
 		exponent := max(largestMagnitude(&floats)>>fractionBits, leastExponent)
 		used, exact := toIntegers(&whole, &floats, powerOfTwo(30+exponentBias-int(exponent)))
-		width := max(32-bits.TrailingZeros32(used), 1)
-		if !exact || exponent > mostExponent || width*bytesPerBit >= size {
-			dst = append(append(dst, 0), values[:size]...)
+		width := max(32-bits.TrailingZeros32(used), size/bytesPerBit/mostGain)
+		if !exact || exponent > mostExponent || width > wordBits || width*bytesPerBit >= size {
+			if length+1+size > len(room) {
+				return 0, false
+			}
+			room[length] = 0
+			length += 1 + copy(room[length+1:], values[:size])
 			continue
 		}
-		dst = append(dst, byte(width), byte(exponent))
-		start := len(dst)
-		dst = dst[:start+width*bytesPerBit]
-		join(dst[start:], &whole, width)
+		end := length + 2 + width*bytesPerBit
+		if end > len(room) {
+			return 0, false
+		}
+		room[length], room[length+1] = byte(width), byte(exponent)
+		join(room[length+2:end], &whole, width)
+		length = end
 	}
-	return append(dst, values...)
+	copy(room[length:], values)
+	return length + len(values), length+len(values) <= len(room)
 }
 
-// Expand fills values from the start of packed, and returns the rest of that. It reports false if packed is malformed.
+// Expand undoes Pack, given room for just the values. It reports false if packed is malformed.
 // It makes some values of nearly any bytes, so the caller must check the result.
-func Expand(values []byte, format row.Format, packed []byte) (rest []byte, ok bool) {
+func Expand(values []byte, format row.Format, packed []byte) (ok bool) {
 	var floats weights
 	for size := format.Bytes(groupWeights); len(values) >= size; values = values[size:] {
 		if len(packed) < 2 {
-			return nil, false
+			return false
 		}
 		width, exponent := int(packed[0]), int(packed[1])
 		if width == 0 && len(packed) > size {
@@ -82,17 +90,18 @@ func Expand(values []byte, format row.Format, packed []byte) (rest []byte, ok bo
 			continue
 		}
 		end := 2 + width*bytesPerBit
-		if width == 0 || width >= 32 || end > len(packed) || exponent < leastExponent || exponent > mostExponent {
-			return nil, false
+		if width == 0 || width > wordBits || end > len(packed) || exponent < leastExponent || exponent > mostExponent {
+			return false
 		}
-		split(&floats, packed[2:end], width, powerOfTwo(exponent-exponentBias-30))
-		weight.Pack(values[:0], format, floats[:])
+		factor := powerOfTwo(exponent - exponentBias - 30)
+		if format != row.FP16 || !splitToFP16(values[:size], packed[2:end], width, factor) {
+			split(&floats, packed[2:end], width, factor)
+			weight.Pack(values[:0], format, floats[:])
+		}
 		packed = packed[end:]
 	}
-	if len(packed) < len(values) {
-		return nil, false
-	}
-	return packed[copy(values, packed):], true
+	copy(values, packed)
+	return len(packed) == len(values)
 }
 
 func powerOfTwo(exponent int) float32 {

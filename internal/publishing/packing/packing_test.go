@@ -28,19 +28,24 @@ func rounded(random *rand.Rand, format row.Format, count int, size, step float64
 	return weight.Pack(nil, format, floats)
 }
 
+func pack(format row.Format, values []byte) []byte {
+	room := make([]byte, 2*len(values))
+	length, _ := Pack(room, format, values)
+	return room[:length]
+}
+
 // roundTrip checks that every level of vectors packs values to the same bytes, and expands those to the values.
 func roundTrip(t *testing.T, format row.Format, values []byte) (packed []byte) {
 	t.Helper()
 	simd.Each(func(level simd.Level) {
-		made := Append(nil, format, values)
-		if packed != nil && !bytes.Equal(made, packed) || len(made) > MostBytes(len(values)) {
-			t.Fatalf("%v, %v: %d bytes pack to %d, which are too many, or not those of the plain code", format, level, len(values), len(made))
+		made := pack(format, values)
+		if _, fits := Pack(make([]byte, len(made)-1), format, values); fits || packed != nil && !bytes.Equal(made, packed) {
+			t.Fatalf("%v, %v: %d bytes pack to %d, which are not those of the plain code, or fit in fewer", format, level, len(values), len(made))
 		}
 		packed = made
 		expanded := make([]byte, len(values))
-		rest, ok := Expand(expanded, format, append(bytes.Clone(made), 7))
-		if !ok || !bytes.Equal(rest, []byte{7}) || !bytes.Equal(expanded, values) {
-			t.Fatalf("%v, %v: %x came back as %x (%v), before %x", format, level, values, expanded, ok, rest)
+		if ok := Expand(expanded, format, made); !ok || !bytes.Equal(expanded, values) {
+			t.Fatalf("%v, %v: %x came back as %x (%v)", format, level, values, expanded, ok)
 		}
 	})
 	return packed
@@ -50,7 +55,7 @@ func TestWeightsOfEverySizeAndStepComeBack(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, format := range formats {
 		for exponent := -150; exponent <= 128; exponent++ {
-			for _, steps := range []int{-3, 0, 3, 7, 8, 12, 22, 28, 40} {
+			for _, steps := range []int{-3, 0, 3, 7, 8, 11, 12, 13, 14, 22, 28, 40} {
 				roundTrip(t, format, rounded(random, format, 256+random.IntN(600), math.Ldexp(1, exponent), math.Ldexp(1, exponent-steps)))
 			}
 		}
@@ -88,7 +93,7 @@ func TestTheFormatIsUnchanged(t *testing.T) {
 	}
 	floats[300] = 1e-7
 	sum := xxh3.Hash128(roundTrip(t, row.FP16, weight.Pack(nil, row.FP16, floats))).Bytes()
-	if got := hex.EncodeToString(sum[:]); got != "0aab091f122906f588de7c492911c3ad" {
+	if got := hex.EncodeToString(sum[:]); got != "b584c157381b003f4c6c819245c2c695" {
 		t.Errorf("the packed form has the hash %s", got)
 	}
 }
@@ -96,9 +101,9 @@ func TestTheFormatIsUnchanged(t *testing.T) {
 func TestMalformedInputIsRefusedOrExpandsAlikeEverywhere(t *testing.T) {
 	random := rand.New(rand.NewPCG(7, 8))
 	values := rounded(random, row.FP32, 700, 0.1, 0x1p-8)
-	packed := Append(nil, row.FP32, values)
+	packed := pack(row.FP32, values)
 	for length := range packed {
-		if _, ok := Expand(values, row.FP32, packed[:length]); ok {
+		if Expand(values, row.FP32, packed[:length]) {
 			t.Fatalf("the first %d of %d bytes were taken", length, len(packed))
 		}
 	}
@@ -120,10 +125,10 @@ func TestMalformedInputIsRefusedOrExpandsAlikeEverywhere(t *testing.T) {
 func BenchmarkPacking(b *testing.B) {
 	const rows = 1024
 	values := rounded(rand.New(rand.NewPCG(1, 2)), row.FP16, 128*rows, 0.1, 0x1p-11)
-	packed := Append(nil, row.FP16, values)
-	b.Run("Append", func(b *testing.B) {
+	packed := pack(row.FP16, values)
+	b.Run("Pack", func(b *testing.B) {
 		for done := 0; done < b.N; done += rows {
-			packed = Append(packed[:0], row.FP16, values)
+			Pack(packed, row.FP16, values)
 		}
 	})
 	b.Run("Expand", func(b *testing.B) {

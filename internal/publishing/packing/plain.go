@@ -32,16 +32,19 @@ func plainToIntegers(to *integers, from *weights, factor float32) (used uint32, 
 	return used, true
 }
 
+// firstWordOf returns where a lane's first word lies in a group's bits.
+func firstWordOf(lane int) int { return lane%(lanes/2)*4 + lane/(lanes/2)*2 }
+
 // plainJoin stores the first width bits of each integer. The others must be zero.
 func plainJoin(to []byte, from *integers, width int) {
 	for lane := range lanes {
-		var pending uint64
-		filled, at := 0, 4*lane
+		var pending uint32
+		filled, at := 0, firstWordOf(lane)
 		for i := lane; i < groupWeights; i += lanes {
-			pending |= uint64(uint32(from[i])) << (32 - filled)
-			if filled += width; filled >= 32 {
-				binary.LittleEndian.PutUint32(to[at:], uint32(pending>>32))
-				pending, filled, at = pending<<32, filled-32, at+4*lanes
+			pending |= uint32(from[i]) >> filled
+			if filled += width; filled >= wordBits {
+				binary.LittleEndian.PutUint16(to[at:], uint16(pending>>wordBits))
+				pending, filled, at = pending<<wordBits, filled-wordBits, at+bytesPerBit
 			}
 		}
 	}
@@ -50,14 +53,14 @@ func plainJoin(to []byte, from *integers, width int) {
 // plainSplit undoes plainJoin, and multiplies by a power of two.
 func plainSplit(to *weights, from []byte, width int, factor float32) {
 	for lane := range lanes {
-		var pending uint64
-		filled, at := 0, 4*lane
+		var pending uint32
+		filled, at := 0, firstWordOf(lane)
 		for i := lane; i < groupWeights; i += lanes {
 			if filled < width {
-				pending |= uint64(binary.LittleEndian.Uint32(from[at:])) << (32 - filled)
-				filled, at = filled+32, at+4*lanes
+				pending |= uint32(binary.LittleEndian.Uint16(from[at:])) << (wordBits - filled)
+				filled, at = filled+wordBits, at+bytesPerBit
 			}
-			to[i] = float32(int32(pending>>(64-width)<<(32-width))) * factor
+			to[i] = float32(int32(pending>>(32-width)<<(32-width))) * factor
 			pending, filled = pending<<width, filled-width
 		}
 	}
