@@ -3,7 +3,6 @@ package undo
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,6 +29,8 @@ type files struct {
 	// writing is the segment that blocks are appended to, or nil, and file is that segment's.
 	writing *segment
 	file    disk.File
+	// oldBytes is the size that file had as a spare. spareBytes is the size of the present spare, or zero if there is none; see reuse.go.
+	oldBytes, spareBytes int64
 }
 
 // segment is a file with blocks of one period. Only the process that created it appends to it.
@@ -61,7 +62,7 @@ func (f *files) append(b block) error {
 	}
 	s := f.writing
 	s.unsynced = true
-	if _, err := f.file.Write(b.data); err != nil {
+	if _, err := f.file.WriteAt(f.padded(b.data), s.bytes); err != nil {
 		f.endSegment()
 		return err
 	}
@@ -74,21 +75,25 @@ func (f *files) beginSegment(end time.Time) error {
 	f.endSegment()
 	f.serial++
 	name := fmt.Sprintf(segmentName, f.group, end.Unix(), f.serial)
-	file, err := f.folder.Create(name)
+	file, oldBytes, err := f.create(name)
 	if err != nil {
 		return err
 	}
-	f.file = file
+	f.file, f.oldBytes = file, oldBytes
 	f.writing = &segment{name: name, end: end, indexed: true, unnamed: true}
 	f.segments = append(f.segments, f.writing)
 	return nil
 }
 
 func (f *files) endSegment() {
-	if f.writing != nil {
-		_ = f.file.Close() // what it may have lost fails its checksum
+	if f.writing == nil {
+		return
 	}
-	f.writing = nil
+	if f.oldBytes > f.writing.bytes {
+		_ = f.file.Truncate(f.writing.bytes) // it only frees room
+	}
+	_ = f.file.Close() // what it may have lost fails its checksum
+	f.writing, f.oldBytes = nil, 0
 }
 
 func (f *files) sync() (err error) {
@@ -108,9 +113,12 @@ func (f *files) sync() (err error) {
 }
 
 func (f *files) measure() {
-	var bytes int64
+	bytes := f.spareBytes
 	for _, s := range f.segments {
 		bytes += s.bytes
+	}
+	if f.writing != nil {
+		bytes += max(f.oldBytes-f.writing.bytes, 0)
 	}
 	f.bytes.Store(bytes)
 }
@@ -157,10 +165,12 @@ func (f *files) removeUpTo(end time.Time) (failure error) {
 		if s == f.writing {
 			f.endSegment()
 		}
-		if err := f.folder.Remove(s.name); !errors.Is(err, fs.ErrNotExist) {
-			failure = errors.Join(failure, err)
-		}
+		failure = errors.Join(failure, f.retire(s))
 		return true
 	})
+	if f.writing == nil {
+		_, err := f.removeSpare()
+		failure = errors.Join(failure, err)
+	}
 	return failure
 }

@@ -129,14 +129,18 @@ func (f *files) appendRecords(runs []byte, s *segment, b location, query Query, 
 	if err != nil {
 		return nil, err
 	}
-	writer := runWriter{data: runs}
+	writer, isTorn := runWriter{data: runs}, false
 	err = Decode(stored, func(r Record) {
+		isTorn = isTorn || r.Changed <= b.after || r.Changed > b.through // the run is of the block that this one was to replace; see reuse.go
 		_, isWanted := slices.BinarySearch(query.Tables, r.Table)
 		inSpan := r.Changed > after && r.Changed <= query.Through
 		if isWanted && inSpan && r.Version < query.Point {
 			writer.add(r)
 		}
 	})
+	if isTorn {
+		return nil, disk.ErrDamaged
+	}
 	writer.endRun()
 	return writer.data, err
 }

@@ -3,6 +3,7 @@ package undo
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,6 +52,11 @@ func Open(folder disk.FS, groups int) (*Store, error) {
 	names, err := folder.List()
 	if err != nil {
 		return nil, err
+	}
+	for _, l := range s.logs {
+		if slices.Contains(names, l.files.spareName()) {
+			s.noteFailure(l.files.remove(l.files.spareName()))
+		}
 	}
 	for _, name := range names {
 		if pin, isPin := parsePin(name); isPin {
@@ -118,6 +124,9 @@ func (s *Store) makeRoom() {
 			s.noRoom.Store(false)
 			return
 		}
+		if s.removeSpares() {
+			continue
+		}
 		s.noteFailure(errNoRoom)
 		oldestEnd := s.oldestEnd()
 		if oldestEnd.IsZero() {
@@ -131,6 +140,22 @@ func (s *Store) makeRoom() {
 			l.files.mu.Unlock()
 		}
 	}
+}
+
+// removeSpares frees the room that holds no records, and reports whether there was any.
+func (s *Store) removeSpares() (found bool) {
+	for _, l := range s.logs {
+		l.files.mu.Lock()
+		hadSpare, err := l.files.removeSpare()
+		hasOldEnd := l.files.writing != nil && l.files.oldBytes > l.files.writing.bytes
+		if hasOldEnd {
+			l.files.endSegment()
+		}
+		l.files.mu.Unlock()
+		s.noteFailure(err)
+		found = found || hadSpare || hasOldEnd
+	}
+	return found
 }
 
 // Bytes returns how much of the disk the logs took when Maintain last ran. It never waits for the disk.
@@ -195,4 +220,5 @@ func (s *Store) Close() {
 		l.files.endSegment()
 		l.files.mu.Unlock()
 	}
+	s.removeSpares()
 }
