@@ -22,9 +22,10 @@ const (
 	ExactAfter
 	// yields says that 8 bytes come before the flags: Publish.YieldsAbove.
 	yields
-	// packed says that the values are as package packing has them; see packed.go.
-	packed
 )
+
+// packed says that the values are as package packing has them; see packed.go.
+const packed Flags = 1 << 6
 
 // Provisional has the next write of each row so far take a version, even if its bytes stay. Every new rescue has it.
 const Provisional Flags = 1 << 7
