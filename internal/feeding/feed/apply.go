@@ -60,7 +60,9 @@ func (r *Receiver) apply(context Context, table *rowset.Table, arrived arrivedRo
 	if block.GetUndoing() {
 		arrival.Importance = priority.Undoing
 	}
-	arrival.block = p.beginLogging(table, r.toPassOn(context, block), len(rows), context.Back)
+	if arrival.block = p.beginLogging(table, block, len(rows), context.Back); arrival.block != nil {
+		arrival.block.rows = r.toPassOn(context, block)
+	}
 	slots, changed := r.finder.slotsOf(table, rows), p.Changed
 	var recoded []coding.Change
 	if block != nil {
@@ -68,9 +70,19 @@ func (r *Receiver) apply(context Context, table *rowset.Table, arrived arrivedRo
 	}
 	// Decoding has just read the rows that were bases. If all were, and no feed keeps state by row, nothing is left to fetch.
 	cached := len(r.finder.bases) == len(rows) && p.onlyLogs(&arrival)
-	for i := range rows {
-		if i%prefetch.Batch == 0 && !cached {
-			p.prefetchMerges(table, slots[i:min(i+prefetch.Batch, len(rows))])
+	inRuns := arrived.staged != nil && repair == nil && p.onlyLogs(&arrival)
+	for i, fetched := 0, 0; i < len(rows); i++ {
+		if i >= fetched {
+			if fetched = len(rows); !cached {
+				fetched = min(i+prefetch.Batch, len(rows))
+				p.prefetchMerges(table, slots[i:fetched])
+			}
+		}
+		if inRuns {
+			if end := p.overwrite(table, slots[:fetched], &arrived, i, &arrival); end > i {
+				i = end - 1
+				continue
+			}
 		}
 		before := p.Changed
 		if slot, isNew := p.admit(table, slots[i], &rows[i], &arrival); isNew {
@@ -92,11 +104,20 @@ func (r *Receiver) apply(context Context, table *rowset.Table, arrived arrivedRo
 	}
 }
 
-// toPassOn returns the block that has just been decoded, if any, in all the forms that the rest of the site may want.
-func (r *Receiver) toPassOn(context Context, block *wire.Rows) *wire.Rows {
-	if block == nil || context.Decoder.LocalForm() == nil {
-		return block
+// overwrite does what admit and arrivedRows.store would, for a run of staged rows that only give live rows newer values.
+// No feed may need to record them. It returns where the run ended.
+func (p *Partition) overwrite(table *rowset.Table, likely []store.Slot, arrived *arrivedRows, first int, arrival *Arrival) (end int) {
+	end = table.Overwrite(likely, arrived.staged, first, p.covered(table), p.Rows.Ceiling())
+	for i := first; i < end; i++ {
+		p.noteWrite(arrival, refOf(table, likely[i]), arrived.rows[i].Key, true)
+		p.noteSet(&arrived.rows[i])
 	}
+	return end
+}
+
+// toPassOn returns the block that has just been decoded, in all the forms that the rest of the site may want.
+// It is a copy, since the bytes of a block that has been received are valid only while its message is handled.
+func (r *Receiver) toPassOn(context Context, block *wire.Rows) *wire.Rows {
 	return withBytes(block, slices.Concat(block.Block, context.Decoder.LocalForm()))
 }
 

@@ -1,16 +1,11 @@
 package link
 
 import (
-	"bufio"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"slices"
 	"sync"
 
-	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/background"
 	"github.com/larkfeed/freshet/internal/machine/clock"
@@ -18,9 +13,6 @@ import (
 
 // batch is about how many bytes one system call moves.
 const batch = 64 << 10
-
-// keptFrame is the largest buffer that a connection keeps between frames.
-const keptFrame = 4 * batch
 
 // longFrame is the size from which a frame takes longer than a lookup does.
 const longFrame = 8 << 10
@@ -180,30 +172,5 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 	if s.hold != nil {
 		return readHeldFrames(s.socket.ctx, s.socket.stream(), s.socket.fail, s.hold, deliver)
 	}
-	return readFrames(s.socket.stream(), deliver)
-}
-
-// readFrames delivers frames until the stream or deliver fails. A frame is valid only in the call.
-func readFrames(stream io.Reader, deliver func(frame []byte) error) error {
-	reader := bufio.NewReaderSize(stream, batch)
-	var frame []byte
-	for {
-		length, err := binary.ReadUvarint(reader)
-		if err != nil {
-			return err
-		}
-		if length == 0 || length > mux.MaxFrame {
-			return fmt.Errorf("malformed frame: its length is %d, outside 1 to %d", length, mux.MaxFrame)
-		}
-		frame = slices.Grow(frame[:0], int(length))[:length]
-		if _, err := io.ReadFull(reader, frame); err != nil {
-			return err
-		}
-		if err := deliver(frame); err != nil {
-			return err
-		}
-		if cap(frame) > keptFrame {
-			frame = nil
-		}
-	}
+	return readFrames(s.socket.stream(), workers.lendingFrames(deliver))
 }
