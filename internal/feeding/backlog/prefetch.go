@@ -1,6 +1,9 @@
 package backlog
 
 import (
+	"slices"
+
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/storage/paged"
 	"github.com/larkfeed/freshet/internal/storage/prefetch"
 )
@@ -42,6 +45,24 @@ func (p *pool) appendLinked(records []*record, link guarded) []*record {
 
 // PrefetchTickets prepares for the Checked of any number of tickets.
 func (b *Backlog) PrefetchTickets(tickets []Ticket) { paged.PrefetchEach(&b.pool.records, tickets) }
+
+// PrefetchRemovals prepares for the Remove of any number of entries, whose records are in the cache.
+// A backlog's counts of floors and its lists of free numbers are small, but a node has hundreds of them.
+func (b *Backlog) PrefetchRemovals(tickets []Ticket) {
+	for some := range slices.Chunk(tickets, prefetch.Batch) {
+		counts, words := make([]*uint32, 0, prefetch.Batch), make([]*uint64, 0, 2*prefetch.Batch)
+		for _, ticket := range some {
+			r := b.pool.at(ticket)
+			counts = append(counts, b.floors.Place(frontier.Counter(r.counters[b.lane].number())))
+			words = append(words, b.pool.tickets.Place(uint32(ticket)))
+			if t := b.store.bases.of(r.ref.Table); t != nil {
+				words = append(words, t.numbers.Place(r.base.number()))
+			}
+		}
+		prefetch.Each(counts, 1)
+		prefetch.Each(words, 1)
+	}
+}
 
 // PrefetchBases prepares for a look at some bases.
 func (b *Backlog) PrefetchBases(table uint32, bases []Base) {

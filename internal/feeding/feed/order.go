@@ -143,6 +143,7 @@ func (o *order) choose(now time.Duration, pace Pace, scratch *Scratch) []chosenR
 			return nil
 		}
 	}
+	o.backlog.PrefetchRemovals(scratch.tickets)
 	return scratch.chosen
 }
 

@@ -96,6 +96,14 @@ func (f *Floors) floorAt(version row.Version) floor {
 	return added
 }
 
+// Place returns where a counter's count lies, for a caller that prefetches it. That is nil if there is no such counter.
+func (f *Floors) Place(counter Counter) *uint32 {
+	if int(counter) >= len(f.counts) {
+		return nil
+	}
+	return &f.counts[counter][0]
+}
+
 // Remove undoes the Add that returned a counter.
 func (f *Floors) Remove(counter Counter) {
 	if f.damaged {

@@ -74,6 +74,14 @@ func wordAt(words []uint64, i int) uint64 {
 	return words[i]
 }
 
+// Place returns what a Release will write, for a caller that prefetches it. That is nil if the number is beyond End.
+func (n *Numbers) Place(number uint32) *uint64 {
+	if number >= n.End() {
+		return nil
+	}
+	return &n.taken[number/64]
+}
+
 // Release frees a number that is taken.
 func (n *Numbers) Release(number uint32) {
 	n.count--
