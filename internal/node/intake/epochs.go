@@ -19,6 +19,10 @@ const (
 	epochPerTrainer = 200 * time.Microsecond
 	// A request that expires within urgentWithin ends the epoch.
 	urgentWithin = 2 * longestEpoch
+	// An overtaken request waits for two rounds, one for its refusal and one for its second copy. So for contestedFor
+	// after a refusal, an epoch is cut in contestedParts.
+	contestedFor   = longestEpoch
+	contestedParts = 4
 	// A trainer counts for the period in which it has sent a message, and for the next.
 	crowdPeriod = time.Second
 )

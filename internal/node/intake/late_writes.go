@@ -76,6 +76,11 @@ func (s *Service) enqueue(p proposal) error {
 			return err
 		}
 	}
+	place, done := s.window.charge(weightOf(len(p.entry))), p.done
+	p.done = func(outcome ledger.Outcome) {
+		s.window.settle(place, outcome.Err == nil)
+		done(outcome)
+	}
 	// No request expires for the sake of an epoch, and none holds up its stream for one.
 	isUrgent := p.joined != nil || CheckExpiry(p.expires, now+urgentWithin) != nil
 	if isFull := s.rounds.queues[p.group].add(p); isFull || isUrgent {
@@ -106,6 +111,7 @@ func (s *Service) judge(now time.Duration, in *tenure, p *proposal) error {
 	verdict := in.judge.Admit(now, parsed, sent)
 	switch {
 	case verdict.Overtaken:
+		s.rounds.contest(now)
 		p.entry, err = entry.EncodeOpen(s.node.Now(), entry.Stamp{})
 		p.entry, p.joined, p.readsRows = group.WithChecksum(p.entry), nil, verdict.NoteAbsent != nil
 	case verdict.Rewrite || verdict.YieldAbove != 0:

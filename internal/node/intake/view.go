@@ -7,6 +7,7 @@ import (
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
@@ -84,6 +85,14 @@ func (p *pass) table(name string) (*Table, error) {
 		}
 		p.view = p.node.View()
 	}
+}
+
+// modelOf returns the model in whose line a request waits.
+func (s *Service) modelOf(request *freshetv1.PublishToGroupRequest) partition.Model {
+	if table := s.node.View().Table(request.Rows.GetTable()); table != nil {
+		return table.Config.Model
+	}
+	return noModel
 }
 
 // Batch finds the table of some rows.
