@@ -139,6 +139,18 @@ func (m *Meter) Waited(now time.Duration) {
 	m.heldAtTick, m.resentAtTick, m.unusedAtTick = m.held, m.resent, m.unused
 }
 
+// A sender is behind once rows have waited for behindAfter without a break, and it has left behindUnused of that time unused.
+// On a link that is full, or with a remote that is slow, it would have waited for those.
+const (
+	behindAfter  = 200 * time.Millisecond
+	behindUnused = 0.75
+)
+
+// SenderIsBehind reports whether rows are waiting on a budgeted connection only because this node is too slow to send them.
+func (m *Meter) SenderIsBehind() bool {
+	return m.ticked-m.waitingSince >= behindAfter && m.withheld > behindUnused*m.allowed
+}
+
 // Heard says that a frame has come.
 func (m *Meter) Heard(now time.Duration) { m.heard = now }
 

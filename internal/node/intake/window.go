@@ -2,6 +2,7 @@ package intake
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -10,7 +11,10 @@ import (
 
 // A request costs nothing while it waits in its trainer or in a socket. Once the node has taken it, it costs memory that the collector
 // must scan, and room in Raft's cache. A node that took all that it was offered would therefore get slower the more it was offered.
-// So it takes only about what it has lately got through in windowTime. journal/an-origin-that-does-not-collapse.md has the figures.
+// So it takes only about what it has lately got through in windowTime.
+//
+// It takes less while its feeds lack CPU. Feeds that fall behind make every row dearer, and turns.go
+// cannot help them where threads wait in the kernel's queue. journal/an-origin-that-does-not-collapse.md has the figures.
 
 const (
 	// windowTime is several epochs and commits, so the window holds up nobody on a node that keeps up.
@@ -19,6 +23,9 @@ const (
 	leastWindow = 4 << 20
 	// mostCharged is what a larger request counts for, so that one dense layer does not shut out all rows.
 	mostCharged = 1 << 20
+	// At each tick at which the window must shrink, its ceiling falls to so much of its size, and at any other it rises so much.
+	// It stays above mostCharged, so that trainers are slowed and never stopped.
+	ceilingFalls, ceilingRises = 0.8, 1.1
 )
 
 // window bounds the bytes that the node has taken since the newest request that it has answered.
@@ -33,6 +40,7 @@ type window struct {
 
 	// The rest belongs to adjust. readings are oldest first. Since silentSince, the window has had requests in it and none has succeeded.
 	size        int64
+	ceiling     float64
 	readings    []windowReading
 	silentSince time.Duration
 }
@@ -42,7 +50,9 @@ type windowReading struct {
 	published int64
 }
 
-func newWindow() *window { return &window{room: newRoom(leastWindow), size: leastWindow} }
+func newWindow() *window {
+	return &window{room: newRoom(leastWindow), size: leastWindow, ceiling: math.Inf(1)}
+}
 
 // enter waits until the window has room for so many bytes, and keeps that room until leave is called. Meanwhile the caller charges what it takes.
 func (w *window) enter(ctx context.Context, model partition.Model, bytes int64) (leave func(), err error) {
@@ -84,7 +94,7 @@ func (w *window) pass(end int64) {
 }
 
 // adjust sizes the window. One goroutine calls it, at each tick. A commit takes up to two syncs of the log, which no shorter queue would speed up.
-func (w *window) adjust(now, logSync time.Duration) {
+func (w *window) adjust(now, logSync time.Duration, mustShrink bool) {
 	published, taken := w.published.Load(), w.taken.Load()
 	if len(w.readings) == 0 || published != w.readings[len(w.readings)-1].published || w.passed.Load() == taken {
 		w.silentSince = now
@@ -100,6 +110,10 @@ func (w *window) adjust(now, logSync time.Duration) {
 	}
 	oldest := w.readings[0]
 	size := max(leastWindow, int64(float64(published-oldest.published)*float64(span)/float64(max(now-oldest.at, span))))
+	if w.ceiling *= ceilingRises; mustShrink {
+		w.ceiling = max(ceilingFalls*float64(w.size), mostCharged)
+	}
+	size = int64(min(float64(size), w.ceiling))
 	w.room.give(size - w.size)
 	w.size = size
 }

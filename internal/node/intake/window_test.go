@@ -18,7 +18,8 @@ type servedNode struct {
 	bytesPerSecond float64
 	delay, logSync time.Duration
 	// Unless it is zero, one request in stuckEvery is never answered.
-	stuckEvery int
+	stuckEvery   int
+	feedsLackCPU bool
 }
 
 // run returns the bytes a second that were answered in the last of four seconds, and the longest that any of those was in the node.
@@ -39,7 +40,7 @@ func (n servedNode) run() (rate float64, longest time.Duration) {
 			}
 		}
 		if now%group.TickEvery == 0 {
-			w.adjust(now, n.logSync)
+			w.adjust(now, n.logSync, n.feedsLackCPU)
 		}
 		for w.room.free.Load() >= requestBytes {
 			place := w.charge(requestBytes)
@@ -75,7 +76,7 @@ func TestRequestsThatAreNeverAnsweredDoNotShutTheWindowForGood(t *testing.T) {
 		if w.room.free.Load() > 0 {
 			t.Fatalf("it opened after only %v", now)
 		}
-		w.adjust(now, 0)
+		w.adjust(now, 0, false)
 	}
 	if free := w.room.free.Load(); free != leastWindow {
 		t.Errorf("it has room for %d bytes", free)

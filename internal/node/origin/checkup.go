@@ -62,6 +62,7 @@ func (c *checkup) tick(now time.Duration, node *group.Node) {
 			vitals.Links[region] = link
 		}
 	}
+	vitals.HoldsBack = c.origin.intake.HoldsBack()
 	vitals.Ages = c.groupAges(now)
 	vitals.Holders = holdersIn(cluster.WithImporters(c.origin.replica.Catalog()))
 	ran, waited := c.cpuMeter.Take()

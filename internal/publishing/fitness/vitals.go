@@ -17,6 +17,8 @@ type Vitals struct {
 	Disk, Commit, Follow time.Duration
 	// Pace is how quickly it has worked.
 	Pace Pace `json:",omitzero"`
+	// HoldsBack says that publishes were waiting for it to take them. The [Recorder] leaves it to its caller.
+	HoldsBack bool `json:",omitempty"`
 	// These are the last [Sample]'s.
 	AwaitsGroup bool
 	InTouch     bool

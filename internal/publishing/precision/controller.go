@@ -44,6 +44,9 @@ type Settings struct {
 	WaitingWeight float64
 	// Raw says that rows cross uncoded, so that rounding would save nothing.
 	Raw bool
+	// HeldBack says that the origin publishes less than it is offered. No grid then gets finer: the room
+	// on the links will not last, and finer rows cost more CPU, which would hold the trainers back further.
+	HeldBack bool
 }
 
 const (
@@ -154,6 +157,9 @@ func (c *Controller) Decide(settings Settings, tables []Table) Decision {
 	case !isWorthAMove(staying, moving, len(recent)):
 		c.wantedFiner = 0
 		c.lastSearch = fruitlessSearch(settings, staying, limits)
+		return Decision{Grids: present, Expected: staying}
+	case moving.Load > staying.Load && settings.HeldBack:
+		c.wantedFiner = 0
 		return Decision{Grids: present, Expected: staying}
 	case moving.Load > staying.Load && c.wantedFiner < periodsBeforeFiner:
 		c.wantedFiner++

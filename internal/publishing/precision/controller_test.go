@@ -78,6 +78,19 @@ func TestItFollowsTheBudgetBothWays(t *testing.T) {
 	}
 }
 
+func TestAnOriginThatHoldsBackItsTrainersGetsNoFinerGrid(t *testing.T) {
+	w := settled(t, 1, usual())
+	usualGrid := w.tables[0].Grid
+	w.pace, w.heldBack = w.pace/5, true
+	if w.run(15 * time.Minute); w.tables[0].Grid != usualGrid {
+		t.Errorf("while the trainers waited, the grid went from %v to %v", usualGrid, w.tables[0].Grid)
+	}
+	w.heldBack = false
+	if w.run(2 * time.Minute); w.tables[0].Grid.Step >= usualGrid.Step {
+		t.Errorf("once they offered no more, the grid was %v", w.tables[0].Grid)
+	}
+}
+
 func TestItStopsAtTheLimit(t *testing.T) {
 	w := settled(t, 0.05, usual())
 	if want := (grid.Grid{Step: 0x1p-7}); w.tables[0].Grid != want || w.tables[0].Coarsest != want.Step {

@@ -74,6 +74,7 @@ type world struct {
 	publishEvery time.Duration
 	gathered     map[priority.Ticket]bool
 	cut          bool
+	heldBack     bool
 
 	planner *priority.Planner
 	queue   priority.Queue
@@ -116,7 +117,7 @@ func newWorld(seed uint64, budgetScale float64, all ...laws) *world {
 	w.sampler.Take()
 	w.replaceController()
 	w.steer = func(tables []Table) []grid.Grid {
-		decision := w.controller.Decide(Settings{BitsPerSecond: w.budget, WaitingWeight: waitingWeight}, tables)
+		decision := w.controller.Decide(Settings{BitsPerSecond: w.budget, WaitingWeight: waitingWeight, HeldBack: w.heldBack}, tables)
 		w.expected = decision.Expected
 		return decision.Grids
 	}
