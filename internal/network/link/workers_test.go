@@ -1,9 +1,12 @@
 package link
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"runtime"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -33,6 +36,26 @@ func TestAPartitionsMessagesKeepTheirOrderAsWorkersComeAndGo(t *testing.T) {
 	}
 }
 
+func TestAFrameStaysAsItIsUntilItsMessagesHaveBeenHandled(t *testing.T) {
+	var stream []byte
+	for number := range byte(workerQueue) {
+		stream = append(stream, 1, number)
+	}
+	w, allRead := newWorkers(2), make(chan struct{})
+	w.shared = true
+	_ = readFrames(bytes.NewReader(stream), w.lendingFrames(func(frame []byte) error {
+		number := frame[0]
+		w.Dispatch(partition.BaseModel.Copy(0), func(*coding.Decoder) {
+			if <-allRead; frame[0] != number {
+				t.Errorf("frame %d has been overwritten by frame %d", number, frame[0])
+			}
+		})
+		return nil
+	}))
+	close(allRead)
+	w.close()
+}
+
 func TestOnlyABusyConnectionSharesOutItsMessages(t *testing.T) {
 	w := newWorkers(2)
 	defer w.close()
@@ -52,4 +75,22 @@ func TestOnlyABusyConnectionSharesOutItsMessages(t *testing.T) {
 			t.Error("two workers share a decoder")
 		}
 	})
+}
+
+// A shard's two relays import alternate partitions, so all that come over one connection may be even.
+func TestAnyTwoPartitionsOfABusyConnectionAreHandledSideBySide(t *testing.T) {
+	for _, other := range []partition.ID{1, 2, 4, 12} {
+		synctest.Test(t, func(t *testing.T) {
+			w, met := newWorkers(2), make(chan struct{})
+			defer w.close()
+			w.shared = true
+			w.Dispatch(partition.BaseModel.Copy(0), func(*coding.Decoder) { <-met })
+			var ran atomic.Bool
+			w.Dispatch(partition.BaseModel.Copy(other), func(*coding.Decoder) { ran.Store(true) })
+			if synctest.Wait(); !ran.Load() {
+				t.Errorf("partition %d waits for partition 0, while a worker is idle", other)
+			}
+			close(met)
+		})
+	}
 }
