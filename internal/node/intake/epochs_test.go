@@ -9,6 +9,8 @@ import (
 
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
@@ -88,3 +90,33 @@ func TestAnEpochMakesOneEntryForEachGroupOfWhatIsStillWanted(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOvertakenRequestShortensTheEpochsOfItsRefusalAndItsSecondCopy(t *testing.T) {
+	s := New(timed{}, nil, nil, partition.Shape{Partitions: 1, Groups: 1}, nil)
+	s.FollowTerms(0, map[uint32]uint64{0: 1})
+	table := row.NewTable("items", row.FP32, 1)
+	hot := batch.Batch{Table: table, IDs: []uint64{1}, Values: make([]byte, 4)}
+	expires := readingAt(clock.Now() + time.Hour)
+	lengthAfter := func(writer string) time.Duration {
+		data, err := entry.AppendPublish(nil, time.Now(), entry.Stamp{Writer: writer, Epoch: 1, Sequence: 1}, hot, s.shape, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		before := clock.Now()
+		if err := s.enqueue(proposal{entry: group.WithChecksum(data), expires: expires, isFromClient: true, lifetimeMs: 3_600_001}); err != nil {
+			t.Fatal(err)
+		}
+		return s.rounds.lengthAt(before, longestEpoch)
+	}
+	if first, second := lengthAfter("first"), lengthAfter("second"); first != longestEpoch || second != longestEpoch/contestedParts {
+		t.Errorf("an epoch lasts %v after the first writer of a row, and %v after the one that it has overtaken", first, second)
+	}
+	if len(s.rounds.contested) == 0 || s.rounds.lengthAt(clock.Now()+contestedFor, longestEpoch) != longestEpoch {
+		t.Error("the refusal waits for a whole epoch, or epochs stay short")
+	}
+}
+
+// timed is a node that only tells the time.
+type timed struct{ Node }
+
+func (timed) Now() time.Time { return time.Now() }

@@ -113,3 +113,17 @@ func TestAFullWindowHoldsBackRowsInALineForEachModelAndLetsOpeningsPass(t *testi
 		}
 	})
 }
+
+func TestAWindowShrinksWhileTheFeedsLackCPUAndNeverShuts(t *testing.T) {
+	node := servedNode{bytesPerSecond: 100e6, delay: 70 * time.Millisecond, feedsLackCPU: true}
+	if rate, _ := node.run(); rate > node.bytesPerSecond/4 || rate < mostCharged/0.1 {
+		t.Errorf("it got through %.0f bytes a second", rate)
+	}
+	w := newWindow()
+	for now := time.Duration(0); now < 2*time.Second; now += group.TickEvery {
+		w.adjust(now, 0, now < time.Second)
+	}
+	if w.size != leastWindow {
+		t.Errorf("a second after the feeds had caught up, its size was %d", w.size)
+	}
+}
