@@ -142,7 +142,8 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 		if s.socket.permit != nil || isLong && mayWait {
 			dispatcher.core = pacer.TakeCore()
 		}
-		if isLong && dispatcher.core.Taken() {
+		// Frames come in bursts. The thread that was woken for the first of a burst goes on watching during the rest.
+		if isLong && dispatcher.core.Taken() && s.socket.hasWaited.Swap(false) {
 			background.WatchNetwork()
 		}
 		began := clock.Now()

@@ -41,6 +41,8 @@ type socket struct {
 	// core is held by the goroutine that writes, for as long as it need not wait.
 	core   background.Core
 	cipher *cipher // nil without TLS
+	// hasWaited is set whenever a read has to wait for the network.
+	hasWaited atomic.Bool
 	// mayRead, unless zero, is how many bytes the socket reads in all. It holds a caller until that has said who it is.
 	mayRead uint64
 	// largestBuffer is the largest size that resizeBuffer has found the receive buffer to have.
@@ -192,6 +194,9 @@ func (s *socket) read(p []byte) (int, error) {
 		n, failure = rawio.Read(descriptor, p)
 		for failure == syscall.EINTR {
 			n, failure = rawio.Read(descriptor, p)
+		}
+		if failure == syscall.EAGAIN {
+			s.hasWaited.Store(true)
 		}
 		return failure != syscall.EAGAIN
 	})

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/internal/network/rawio"
 )
 
 // control runs f on the connection's descriptor, and reports whether both succeeded.
@@ -91,7 +92,7 @@ func kernelCounters(conn *net.TCPConn) (budget.Counters, bool) {
 	info := new(unix.TCPInfo)
 	var held int
 	ok := control(conn, func(fd int) (err error) {
-		if err = readTCPInfo(fd, info); err == nil {
+		if err = rawio.TCPInfo(fd, info); err == nil {
 			held, err = readSendQueue(fd)
 		}
 		return err
@@ -144,7 +145,7 @@ func readTCPState(conn *net.TCPConn) (tcpState, bool) {
 	info := new(unix.TCPInfo)
 	var congestionControl string
 	ok := control(conn, func(fd int) (err error) {
-		if err = readTCPInfo(fd, info); err == nil {
+		if err = rawio.TCPInfo(fd, info); err == nil {
 			congestionControl, err = unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 		}
 		return err

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/larkfeed/freshet/internal/network/rawio"
 )
 
 // lastHeard returns how long ago a socket last received data, and whether the other end has closed it. Where it cannot tell, that was just now.
@@ -18,7 +20,8 @@ func lastHeard(conn net.Conn) (ago time.Duration, hungUp bool) {
 		return 0, false
 	}
 	_ = raw.Control(func(descriptor uintptr) { // it fails only once the socket is closed, and then so does the answer
-		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		var info unix.TCPInfo
+		if rawio.TCPInfo(int(descriptor), &info) == nil {
 			ago = time.Duration(info.Last_data_recv) * time.Millisecond
 			hungUp = info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE
 		}

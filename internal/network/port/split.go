@@ -90,9 +90,10 @@ func (p *Port) sort(ctx context.Context, conn *net.TCPConn, accepted *connection
 	case first[0] == handshakeRecord && p.guard.Credentials != nil:
 		return p.secure(ctx, accepted)
 	case string(first[:]) == grpcPreface:
+		p.spareScheduler(accepted)
 		return p.rpc, deadlineConn{accepted, stallTimeout}, nil
 	case string(first[:]) == direct.Preface && p.Direct != nil:
-		accepted.transport = rawio.Wrap(conn)
+		p.spareScheduler(accepted)
 		return p.direct.branch, deadlineConn{accepted, stallTimeout}, nil
 	case p.guard.Credentials != nil:
 		return p.probes, &terse{Conn: accepted}, nil
@@ -125,10 +126,11 @@ func (p *Port) secure(ctx context.Context, conn *connection) (*branch, net.Conn,
 	switch {
 	case secured.ConnectionState().NegotiatedProtocol == "h2":
 		below.Conn = deadlineConn{conn, stallTimeout}
+		p.spareScheduler(conn)
 		return p.rpc, gathering{served, below}, nil
 	case secured.ConnectionState().NegotiatedProtocol == direct.Protocol:
 		below.Conn = deadlineConn{conn, stallTimeout}
-		conn.transport = rawio.Wrap(conn.Conn)
+		p.spareScheduler(conn)
 		return p.direct.branch, gathering{served, below}, nil
 	case holder.Role == trust.Origin: // Raft takes the connection over, and needs TLS itself
 		conn.ration = nil
@@ -137,6 +139,14 @@ func (p *Port) secure(ctx context.Context, conn *connection) (*branch, net.Conn,
 		return p.probes, &terse{Conn: served}, nil
 	}
 	return p.web, served, nil
+}
+
+// spareScheduler has a node that answers lookups use a connection by way of package rawio. Such a node is idle between
+// small calls, and a few dozen of those a second would keep the runtime's monitor thread polling.
+func (p *Port) spareScheduler(conn *connection) {
+	if p.Direct != nil {
+		conn.transport = rawio.Wrap(conn.Conn)
+	}
 }
 
 // peek waits for a connection's first bytes and leaves them in the kernel, so

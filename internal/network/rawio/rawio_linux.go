@@ -19,3 +19,14 @@ func transfer(call, descriptor uintptr, p []byte) (int, error) {
 	}
 	return int(n), nil
 }
+
+// TCPInfo is one getsockopt(2) of TCP_INFO.
+func TCPInfo(descriptor int, info *unix.TCPInfo) error {
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(info)), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 {
+		return errno
+	}
+	return nil
+}
