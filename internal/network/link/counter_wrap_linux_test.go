@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/internal/network/rawio"
 )
 
 // heavy takes a real kernel counter through its wrap, which the twin in CI only imitates. It is off by default because that takes
@@ -98,7 +99,7 @@ func TestALinkStillSendsOnceAConnectionsCountOfSegmentsHasWrapped(t *testing.T) 
 
 func segmentsReceivedBy(conn *net.TCPConn) uint32 {
 	info := new(unix.TCPInfo)
-	control(conn, func(fd int) error { return readTCPInfo(fd, info) })
+	control(conn, func(fd int) error { return rawio.TCPInfo(fd, info) })
 	return info.Segs_in
 }
 

@@ -133,7 +133,6 @@ func (h *host) serve(stop context.Context) error {
 	tasks.Go(func() error { return h.port.Serve(running) })
 	tasks.Go(func() error { return h.joinAndRun(running) })
 	tasks.Go(func() error { headroom.Limit(running, garbageBytes); return nil })
-	tasks.Go(func() error { headroom.Gather(running); return nil })
 	select {
 	case <-stop.Done():
 		h.lookups.Drain(h.options.Log)
