@@ -197,3 +197,23 @@ func (h *benchHost) receive(b *testing.B, messages ...*wire.Message) {
 		}
 	}
 }
+
+// BenchmarkDelete is BenchmarkReceive for blocks that delete every row, in no order.
+func BenchmarkDelete(b *testing.B) {
+	for b.Loop() {
+		b.StopTimer()
+		h := newBenchHost(b, 0, 0)
+		h.load()
+		var blocks []*wire.Message
+		for left := *benchRows; left > 0; left -= 400 {
+			changes := h.train(min(left, 400), false)
+			for i := range changes {
+				changes[i].Value = nil
+			}
+			blocks = append(blocks, h.encode(changes))
+		}
+		b.StartTimer()
+		h.receive(b, blocks...)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N**benchRows), "ns/row")
+}
