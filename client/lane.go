@@ -309,6 +309,7 @@ func (l *lane) Next() *freshetv1.PublishToGroupRequest {
 		Stamp:   l.stamp(p),
 		Expires: l.leaderClock.Before(expiry),
 	}
+	request.TakesRefusals = true
 	request.LifetimeMs = leader.Lifetime(expiry - p.sentAt)
 	if request.Expires.Clock == 0 {
 		p.lastCopyRefused() // it serves only to get a reading

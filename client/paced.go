@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 )
 
 // submitPaced is Submit for a Bulk batch that has no grant. It queues each part once the regions have room for it.
@@ -24,7 +25,7 @@ func (p *Publisher) submitPaced(ctx context.Context, b Batch) (*Receipt, error) 
 	}
 	defer load.end(waiting)
 
-	whole := &Receipt{rows: len(b.IDs) + len(b.Deletes), bytes: len(b.Values), grid: *b.RoundedTo}
+	whole := &Receipt{table: b.Table, rows: len(b.IDs) + len(b.Deletes), bytes: len(b.Values), grid: *b.RoundedTo}
 	for done := 0; done < whole.rows && err == nil; {
 		var part *Receipt
 		if part, err = p.submitPart(ctx, waiting, load, b, done); err != nil {
@@ -33,6 +34,9 @@ func (p *Publisher) submitPaced(ctx context.Context, b Batch) (*Receipt, error) 
 		whole.add(part, done)
 		if done += part.rows; done < whole.rows {
 			_, err = part.Wait() // a refusal must not wait for the room that the rest would need
+			if _, isFull := errors.AsType[*CapacityError](err); isFull {
+				err = nil // later rows may exist, and the whole receipt lists those that do not
+			}
 		}
 	}
 	if len(whole.parts) == 0 && err != nil {

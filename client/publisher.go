@@ -56,7 +56,7 @@ type Batch struct {
 	// Paced says that the cluster has granted room for the rows. [Load.Parts] sets it.
 	// A release that is live in no region takes no other writes.
 	Paced bool
-	// Rollback says that the rows go back to values that were published before. The table's guards do not apply to it.
+	// Rollback says that the rows go back to values that were published before. The table's guards and the origin's capacity do not apply to it.
 	Rollback bool
 
 	// sum is from Summed, or zero.
@@ -164,7 +164,7 @@ func (p *Publisher) submit(ctx context.Context, b Batch) (*Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	receipt := &Receipt{rows: len(b.IDs) + len(b.Deletes), grid: used, pieces: pieces, parts: make([]*part, len(pieces))}
+	receipt := &Receipt{table: b.Table, rows: len(b.IDs) + len(b.Deletes), grid: used, pieces: pieces, parts: make([]*part, len(pieces))}
 	recorded := catalog.Recorded(b.Table)
 	for i, piece := range pieces {
 		rows := piece.ToRows(recorded)

@@ -10,6 +10,7 @@ import (
 
 // Receipt stands for a submitted batch. It keeps the batch's bytes in memory for as long as it is kept.
 type Receipt struct {
+	table  string
 	rows   int // writes and deletes
 	bytes  int
 	grid   Grid
@@ -35,20 +36,24 @@ func (r *Receipt) add(some *Receipt, first int) {
 // Wait returns a version for each of the batch's IDs and then each of its
 // Deletes. A row with a version is on the disks of two origin nodes. After an
 // error some versions are zero, and those rows may or may not be published,
-// but never over a publish that begins after Wait has returned.
+// but never over a publish that begins after Wait has returned. After a [CapacityError] all rows but its IDs are published.
 //
 // In a table whose precision is not exact, or that has a ttl, a row that already had the bytes usually
 // sent keeps its older version, and that is the one returned.
 func (r *Receipt) Wait() (versions []uint64, err error) {
 	versions = make([]uint64, r.rows)
+	var refused []refusedRow
 	for i, piece := range r.pieces {
 		answer, failure := r.parts[i].wait()
 		if failure == nil {
 			failure = piece.PlaceVersions(versions, answer)
 		}
+		if failure == nil {
+			refused = appendRefused(refused, piece, answer)
+		}
 		err = cmp.Or(err, failure)
 	}
-	return versions, cmp.Or(err, r.cutShort)
+	return versions, cmp.Or(err, r.cutShort, capacityError(r.table, refused))
 }
 
 // Acknowledged yields the batch's rows as the origin nodes acknowledge them, so that a caller need not wait for the slowest.
@@ -68,6 +73,7 @@ func (r *Receipt) Acknowledged() iter.Seq2[[]int, []uint64] {
 					places = append(places, piece.Rows...)
 				}
 			}
+			places = slices.DeleteFunc(places, func(place int) bool { return versions[place] == batch.Refused })
 			if len(places) > 0 && !yield(places, versions) {
 				return
 			}

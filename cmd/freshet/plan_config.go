@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"strings"
 	"text/template"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/tool/plan"
@@ -32,6 +35,8 @@ tables:
 
 origin:
   site: training
+  # Past this many bytes of rows, in all releases together, new ids are refused. Give the hosts memory for as much, or lower it.
+  capacity: {{.Capacity}}
   networks: [10.0.0.0/16]
   nodes:
 {{- range $node := .Nodes}}
@@ -78,11 +83,12 @@ func (c *planCommand) writeConfig(model plan.Model, machine *plan.Machine, budge
 	if _, err := config.ParsePrecision(precision, model.Format); err != nil {
 		precision = "exact" // this format cannot be rounded
 	}
+	origin := model.Origin(*cmp.Or(machine, &usualMachine), c.Regions)
 	var text bytes.Buffer
 	if err := startingConfig.Execute(&text, map[string]any{
 		"Size": c.Size, "Partitions": shape.Partitions, "Groups": shape.Groups, "Shards": shape.Shards,
 		"Target": c.Target, "Bound": c.Bound, "Format": c.Format, "Dimension": c.Dimension, "Precision": precision,
-		"Nodes":   min(model.Origin(*cmp.Or(machine, &usualMachine), c.Regions).Machines, 3*shape.Groups),
+		"Nodes": min(origin.Machines, 3*shape.Groups), "Capacity": strings.ReplaceAll(humanize.Bytes(uint64(origin.Capacity)), " ", ""),
 		"Regions": c.Regions, "Links": c.Links, "Budget": budget,
 	}); err != nil {
 		return err

@@ -20,12 +20,12 @@ func runPlan(t *testing.T, file, arguments string) error {
 }
 
 func TestPlanWritesAConfigurationThatFitsTheModel(t *testing.T) {
-	type shape struct{ groups, partitions, origins, relays, links int }
+	type shape struct{ groups, partitions, origins, relays, links, capacityGB int }
 	for arguments, want := range map[string]shape{
-		"--size 1GB --churn 6% --regions 1":                                           {6, 24, 3, 2, 1},
-		"--size 1GB --churn 6% --format int8 --links 4":                               {6, 24, 3, 2, 10},
-		"--size 100GB --churn 1%":                                                     {72, 72, 3, 2, 4},
-		"--size 3TB --churn 6% --skew 1.05 --head 0.005% --drift 6% --precision auto": {480, 480, 38, 120, 4},
+		"--size 1GB --churn 6% --regions 1":                                           {6, 24, 3, 2, 1, 4},
+		"--size 1GB --churn 6% --format int8 --links 4":                               {6, 24, 3, 2, 10, 4},
+		"--size 100GB --churn 1%":                                                     {72, 72, 3, 2, 4, 324},
+		"--size 3TB --churn 6% --skew 1.05 --head 0.005% --drift 6% --precision auto": {480, 480, 38, 120, 4, 4099},
 	} {
 		file := filepath.Join(t.TempDir(), "freshet.yaml")
 		if err := runPlan(t, file, arguments); err != nil {
@@ -36,7 +36,7 @@ func TestPlanWritesAConfigurationThatFitsTheModel(t *testing.T) {
 			t.Fatalf("%s: %v", arguments, err)
 		}
 		// The configuration has a link for each direction.
-		if got := (shape{cluster.Groups, cluster.Partitions, len(cluster.Origin.Nodes), len(cluster.Regions[0].Relays), len(cluster.Links) / 2}); got != want {
+		if got := (shape{cluster.Groups, cluster.Partitions, len(cluster.Origin.Nodes), len(cluster.Regions[0].Relays), len(cluster.Links) / 2, int(cluster.Origin.Capacity / 1e9)}); got != want {
 			t.Errorf("%s: got %+v, want %+v", arguments, got, want)
 		}
 		if err := runPlan(t, file, arguments); err == nil || !strings.Contains(err.Error(), "name another file") {

@@ -215,7 +215,7 @@ type Rows struct {
 	Checksum uint64 `protobuf:"fixed64,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// Says that BulkService.Reserve has granted the rows. A release that is live in no region takes no other writes.
 	Paced bool `protobuf:"varint,8,opt,name=paced,proto3" json:"paced,omitempty"`
-	// Marks a rollback to values that were published before, which the table's max_norm and max_move do not apply to.
+	// Marks a rollback to values that were published before, which the table's max_norm and max_move and the origin's capacity do not apply to.
 	Rollback bool `protobuf:"varint,70,opt,name=rollback,proto3" json:"rollback,omitempty"`
 	// Whether the caller has chosen the table's release. If unset, "items@v2" has and "items" has not, so set it to mean "items@base".
 	// A release that is live in no region takes no writes or deletes that did not choose it.
@@ -334,7 +334,10 @@ type PublishRequest struct {
 	Expires *ClockReading `protobuf:"bytes,3,opt,name=expires,proto3" json:"expires,omitempty"`
 	// As in PublishToGroupRequest: the milliseconds from sending this until you will give up. Set it, or a request
 	// can land over other writers' later rows until it expires, though you were killed. With it, ABORTED may come after some groups have published.
-	LifetimeMs    uint64 `protobuf:"varint,4,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
+	LifetimeMs uint64 `protobuf:"varint,4,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
+	// An origin that has reached its capacity writes the rows that exist, and refuses the new ids. With this, each of
+	// those has the version 0 in the answer. Without it the call then fails with INVALID_ARGUMENT, though the other rows are published.
+	TakesRefusals bool `protobuf:"varint,5,opt,name=takes_refusals,json=takesRefusals,proto3" json:"takes_refusals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +398,13 @@ func (x *PublishRequest) GetLifetimeMs() uint64 {
 		return x.LifetimeMs
 	}
 	return 0
+}
+
+func (x *PublishRequest) GetTakesRefusals() bool {
+	if x != nil {
+		return x.TakesRefusals
+	}
+	return false
 }
 
 type PublishResponse struct {
@@ -482,6 +492,8 @@ type PublishToGroupRequest struct {
 	// writer has since published one of its rows, or has been opened and read its table. The message then begins with "overtaken:".
 	// Send it again at once. That keeps a killed trainer's last requests off its successor's rows; see docs/api.md.
 	LifetimeMs uint64 `protobuf:"varint,7,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
+	// As in PublishRequest. A refused id is then among the answer's unchanged, with the version 0.
+	TakesRefusals bool `protobuf:"varint,8,opt,name=takes_refusals,json=takesRefusals,proto3" json:"takes_refusals,omitempty"`
 	// On a stream's first request: if the node does not lead the group but reaches
 	// its leader, it passes the whole stream on. See WatchLeadersResponse.reached.
 	PassOn bool `protobuf:"varint,30,opt,name=pass_on,json=passOn,proto3" json:"pass_on,omitempty"`
@@ -563,6 +575,13 @@ func (x *PublishToGroupRequest) GetLifetimeMs() uint64 {
 		return x.LifetimeMs
 	}
 	return 0
+}
+
+func (x *PublishToGroupRequest) GetTakesRefusals() bool {
+	if x != nil {
+		return x.TakesRefusals
+	}
+	return false
 }
 
 func (x *PublishToGroupRequest) GetPassOn() bool {
@@ -861,6 +880,7 @@ type PublishToGroupResponse struct {
 	// was refused as overtaken. These are such rows' positions in ids and then deletes.
 	Unchanged []uint32 `protobuf:"varint,2,rep,packed,name=unchanged,proto3" json:"unchanged,omitempty"`
 	// For each of unchanged, the older version that the row keeps, or one below that of the other writer's row.
+	// It is 0 for a new id that was refused; see takes_refusals.
 	UnchangedVersions []uint64 `protobuf:"fixed64,3,rep,packed,name=unchanged_versions,json=unchangedVersions,proto3" json:"unchanged_versions,omitempty"`
 	// The request's stamp.sequence.
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -1300,17 +1320,18 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\x05paced\x18\b \x01(\bR\x05paced\x12\x1a\n" +
 	"\brollback\x18F \x01(\bR\brollback\x12(\n" +
 	"\rnames_release\x18P \x01(\bH\x00R\fnamesRelease\x88\x01\x01B\x10\n" +
-	"\x0e_names_release\"\xb4\x01\n" +
+	"\x0e_names_release\"\xdb\x01\n" +
 	"\x0ePublishRequest\x12$\n" +
 	"\x04rows\x18\x01 \x01(\v2\x10.freshet.v1.RowsR\x04rows\x12'\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x11.freshet.v1.StampR\x05stamp\x122\n" +
 	"\aexpires\x18\x03 \x01(\v2\x18.freshet.v1.ClockReadingR\aexpires\x12\x1f\n" +
 	"\vlifetime_ms\x18\x04 \x01(\x04R\n" +
-	"lifetimeMs\"u\n" +
+	"lifetimeMs\x12%\n" +
+	"\x0etakes_refusals\x18\x05 \x01(\bR\rtakesRefusals\"u\n" +
 	"\x0fPublishResponse\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x06R\bversions\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12*\n" +
-	"\x03now\x18\x03 \x01(\v2\x18.freshet.v1.ClockReadingR\x03now\"\xcb\x02\n" +
+	"\x03now\x18\x03 \x01(\v2\x18.freshet.v1.ClockReadingR\x03now\"\xf2\x02\n" +
 	"\x15PublishToGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12$\n" +
 	"\x04rows\x18\x02 \x01(\v2\x10.freshet.v1.RowsR\x04rows\x12'\n" +
@@ -1318,7 +1339,8 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x122\n" +
 	"\aexpires\x18\x05 \x01(\v2\x18.freshet.v1.ClockReadingR\aexpires\x12\x1f\n" +
 	"\vlifetime_ms\x18\a \x01(\x04R\n" +
-	"lifetimeMs\x12\x17\n" +
+	"lifetimeMs\x12%\n" +
+	"\x0etakes_refusals\x18\b \x01(\bR\rtakesRefusals\x12\x17\n" +
 	"\apass_on\x18\x1e \x01(\bR\x06passOn\x12\x12\n" +
 	"\x04call\x18\x06 \x01(\x04R\x04call\x125\n" +
 	"\x04more\x18_ \x03(\v2!.freshet.v1.PublishToGroupRequestR\x04more\"I\n" +

@@ -35,6 +35,7 @@ const (
 //
 // A request that breaks a rule fails with INVALID_ARGUMENT and changes nothing,
 // except that a guard refuses only the rows of the Raft groups that have a bad one.
+// An origin that has reached its capacity refuses only the new ids; see takes_refusals.
 // A writer that has been replaced gets FAILED_PRECONDITION. An overloaded node
 // answers slowly, and then with RESOURCE_EXHAUSTED. After that, UNAVAILABLE or a
 // timeout the rows may or may not be published: send the same rows and stamp again.
@@ -164,6 +165,7 @@ func (c *publishServiceClient) Read(ctx context.Context, in *ReadRequest, opts .
 //
 // A request that breaks a rule fails with INVALID_ARGUMENT and changes nothing,
 // except that a guard refuses only the rows of the Raft groups that have a bad one.
+// An origin that has reached its capacity refuses only the new ids; see takes_refusals.
 // A writer that has been replaced gets FAILED_PRECONDITION. An overloaded node
 // answers slowly, and then with RESOURCE_EXHAUSTED. After that, UNAVAILABLE or a
 // timeout the rows may or may not be published: send the same rows and stamp again.

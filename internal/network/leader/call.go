@@ -130,7 +130,7 @@ func (e *exchange) Next() *freshetv1.PublishToGroupRequest {
 	e.request = nil
 	return &freshetv1.PublishToGroupRequest{
 		Group: request.Group, Rows: request.Rows, Stamp: request.Stamp, After: request.After, PassOn: request.PassOn,
-		Expires: request.Expires, LifetimeMs: request.LifetimeMs,
+		Expires: request.Expires, LifetimeMs: request.LifetimeMs, TakesRefusals: request.TakesRefusals,
 	}
 }
 

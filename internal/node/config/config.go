@@ -99,6 +99,9 @@ type Origin struct {
 	// History is how far back a release can be rolled, or zero for not at all. `history: off` saves the disk and
 	// the CPU that docs/rollback.md gives. Choose it only if exports are enough to go back to. See journal/rolling-back.md.
 	History time.Duration
+	// Capacity is the bytes of all tables' values, without dense layers, past which the origin refuses new ids. Zero is no limit.
+	// That is the default, since only the operator knows what the hosts can hold. `freshet plan` writes one. See journal/the-origins-capacity.md.
+	Capacity int64
 	// Networks has the addresses of the site's machines. Nodes serve no caller outside them, since
 	// its calls might cross a link outside the budget. If there are none, the subnets of Nodes stand in.
 	Networks []netip.Prefix

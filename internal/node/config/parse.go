@@ -128,6 +128,17 @@ func parseFeedMemory(text string) (int64, error) {
 	if text == "proportional" {
 		return feed.Proportional, nil
 	}
+	return parseSizeWithUnit(text)
+}
+
+func parseCapacity(text string) (int64, error) {
+	if text == "off" {
+		return 0, nil
+	}
+	return parseSizeWithUnit(text)
+}
+
+func parseSizeWithUnit(text string) (int64, error) {
 	if _, err := strconv.ParseFloat(text, 64); err == nil {
 		return 0, fmt.Errorf("%q has no unit: write it like 512MiB or 16GB", text)
 	}
@@ -165,13 +176,14 @@ func parseTables(f field) []Table {
 }
 
 func (p parser) origin(f field) Origin {
-	fields := f.section("site", "egress", "nodes", "networks", "history")
+	fields := f.section("site", "egress", "nodes", "networks", "history", "capacity")
 	return Origin{
 		Site:   p.sites.add(fields["site"], optional(fields["site"], "origin", parseName)),
 		Egress: optional(fields["egress"], 0, parseEgress),
 		Nodes:  p.nodeList(fields["nodes"].list(3, "so that two can hold each publish while one is down")),
 
 		History:  optional(fields["history"], defaultHistory, parseBound),
+		Capacity: optional(fields["capacity"], 0, parseCapacity),
 		Networks: networkList(fields["networks"]),
 	}
 }

@@ -27,6 +27,8 @@ type Table struct {
 	Flags, BulkFlags entry.Flags
 	// TakesAnyRows says that Node.CheckRelease would pass whatever it is given.
 	TakesAnyRows bool
+	// GroupCapacity is the bytes of a group's rows at which the table takes no new ids there, or zero for no limit.
+	GroupCapacity int64
 }
 
 func (t *Table) flagsOf(request *freshetv1.PublishToGroupRequest) entry.Flags {

@@ -46,6 +46,9 @@ func (v *view) Table(name string) *intake.Table {
 		Config: settings, ID: settings.ID(),
 		TakesAnyRows: !v.recorded.HasReleases() || v.recorded.IsLive(catalog.ReleaseOf(name)) && !v.recorded.StateOfTable(name).Ended(),
 	}
+	if !table.ID.Dense() { // a tower and its layout are a few rows, which every ranker needs
+		table.GroupCapacity = groupCapacity(v.file)
+	}
 	if inFile, err := v.file.Table(name); err == nil && (!inFile.Precision.Exact() || inFile.ExpiryPolicy().TTL > 0) {
 		table.Flags = entry.SkipUnchanged
 	}

@@ -10,6 +10,9 @@ import (
 // ErrAcknowledgementDamaged says that the rows are published, but that their versions are not known.
 var ErrAcknowledgementDamaged = errors.New("the versions of published rows were damaged in memory: publish them again, and if it recurs check this machine's memory")
 
+// Refused stands in an answer for the version of a new row that the origin had no room for.
+const Refused = 0
+
 // AcknowledgementChecksum returns the checksum that a leader's answer should have.
 func AcknowledgementChecksum(answer *freshetv1.PublishToGroupResponse) uint64 {
 	words := []uint64{answer.Version, answer.Sequence}

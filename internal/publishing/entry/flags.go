@@ -22,6 +22,8 @@ const (
 	ExactAfter
 	// yields says that 8 bytes come before the flags: Publish.YieldsAbove.
 	yields
+	// NoNewRows refuses the writes of rows that do not exist, since the group has reached its capacity.
+	NoNewRows
 )
 
 // Provisional has the next write of each row so far take a version, even if its bytes stay. Every new rescue has it.

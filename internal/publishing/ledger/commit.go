@@ -30,11 +30,14 @@ func (l *Ledger) writeRows(now time.Duration, p publish, version row.Version) (e
 				if p.YieldsAbove != 0 {
 					l.removeYielded(at, l.writers.byName[string(p.Writer)], p.YieldsAbove, version)
 				}
+				if p.Has(entry.NoNewRows) {
+					l.removeNew(at, version)
+				}
 				l.sample(now, at, p, picked)
 				held.SetUndoLog(l.undo)
 				held.CommitLocked(now, version, l.writes[at], sparing)
 			})
-			if damaged && (p.Has(entry.SkipUnchanged) || p.YieldsAbove != 0) {
+			if damaged && (p.Has(entry.SkipUnchanged|entry.NoNewRows) || p.YieldsAbove != 0) {
 				err = errAnswerInDoubt
 			}
 		})

@@ -22,7 +22,7 @@ import (
 type Unchanged struct {
 	// Positions are among the publish's writes and then its deletes, in no particular order.
 	Positions []uint32
-	// Versions has the version that each of those rows keeps, or the YieldsAbove of one that was yielded.
+	// Versions has the version that each of those rows keeps, the YieldsAbove of one that was yielded, or batch.Refused.
 	Versions []uint64
 }
 
@@ -53,6 +53,7 @@ func (l *Ledger) answerRetry(p publish, version row.Version) (err error) {
 			if yieldedAbove != 0 {
 				l.removeYielded(at, by, yieldedAbove, version)
 			}
+			l.reportRefused(at, p, version)
 			held.ReportSparedLocked(version, l.writes[at], exporter.Sparing{Spared: l.noteUnchanged, RenewUpTo: l.changes.Rewritten})
 		})
 		if damaged {

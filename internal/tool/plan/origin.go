@@ -20,6 +20,9 @@ const (
 	// By default, history keeps a row and historyOverhead bytes for each of the last historyMinutes in which it changed.
 	historyMinutes, historyOverhead = 30, 18
 
+	// leastGrowth keeps a new cluster from warning of its capacity. In a long cut its feeds then shed some bases.
+	leastGrowth = 1.25
+
 	copies = 3
 )
 
@@ -35,6 +38,8 @@ type Origin struct {
 	Holds, Receives, Writes float64
 	// Disk is the room that one machine needs, and History the part of it that rollbacks need.
 	Disk, History float64
+	// Capacity is the bytes of rows that the machines have the memory for, but at least leastGrowth and at most growth times the model.
+	Capacity float64
 }
 
 // Origin takes a valid model, whose trainers publish once a second.
@@ -63,6 +68,7 @@ func (m Model) Origin(machine Machine, regions int) Origin {
 	o.ForCores = int(math.Ceil(cores / (coreUse * machine.Cores)))
 	o.ForMemory = int(math.Ceil(memory / (memoryUse * machine.Memory)))
 	o.Machines = max(o.ForCores, o.ForMemory, copies)
+	o.Capacity = m.Bytes * min(max(float64(o.Machines)*memoryUse*machine.Memory/memory, leastGrowth), growth)
 	o.Holds = copies * m.Bytes / float64(o.Machines)
 	o.Receives = copies * o.RowsPerSecond * rowBytes / float64(o.Machines)
 	o.Writes = diskWrites * o.Receives

@@ -5,7 +5,7 @@ A trainer uses a Publisher, and a ranker a Reader. freshet.torch and freshet.tor
 
 from freshet import forks as forks  # first, so that it sees whether the program has imported grpc
 from freshet.batch import Batch
-from freshet.errors import FencedError, FreshetError, GuardError, NotReadyError, RolledBackError
+from freshet.errors import CapacityError, FencedError, FreshetError, GuardError, NotReadyError, RolledBackError
 from freshet.formats import Format, decode, encode
 from freshet.grid import Grid
 from freshet.publisher import Publisher
@@ -16,6 +16,7 @@ from freshet.table import Precision, Table
 
 __all__ = [
     "Batch",
+    "CapacityError",
     "FencedError",
     "Format",
     "FreshetError",

@@ -22,6 +22,8 @@ CHUNK = 4 << 20
 _WIDE = 4096
 #: Stands for the fingerprint of a row that must be published, and is no part of a bulk load.
 _MOVED = 2
+#: These stand for that of a row which the origin has refused. One from a bulk load is paced again.
+_REFUSED, _REFUSED_IN_LOAD = 3, 4
 
 Weights: TypeAlias = NDArray[np.float32]
 
@@ -182,6 +184,20 @@ class Changes:
     def note_gone(self, rows: Positions) -> None:
         self._values[rows] = 0
 
+    def rows_of(self, ids: Ids) -> Positions:
+        """Those of the rows that have any of the ids now."""
+        own = ids[self.answers_for(ids, len(self._weights))]
+        return (own - np.uint64(self._first_id)).astype(np.intp)
+
+    def note_refused(self, ids: Ids, *, in_load: bool) -> None:
+        """The origin had no room for these rows. Each goes out again when it is next copied, as the sweep sees to."""
+        rows = self.rows_of(ids)
+        self._weights[rows], self._values[rows] = _REFUSED_IN_LOAD if in_load else _REFUSED, 0
+
+    def refused_ids(self) -> Ids:
+        """Those that have not been sent again."""
+        return self.ids(np.flatnonzero((self._weights == _REFUSED) | (self._weights == _REFUSED_IN_LOAD)))
+
     def differs(self, rows: Positions, weights: Weights) -> bool:
         """Whether any of the rows has moved since it was last seen."""
         self.grow(int(rows.max()) + 1)
@@ -230,7 +246,7 @@ class Changes:
             rows, values, fingerprints, rounded = (each[shows] for each in (rows, values, fingerprints, rounded))
         # Rows that go out without having moved are a load, and say nothing of the pace of training.
         before = self._weights[rows]
-        is_load = (before == 0) | (before == fingerprints)
+        is_load = (before == 0) | (before == fingerprints) | (before == _REFUSED_IN_LOAD)
         self._weights[rows] = fingerprints
         self._values[rows] = rounded
         bulk = 2 * np.count_nonzero(is_load) > len(rows)
@@ -264,6 +280,9 @@ class SlotChanges(Changes):
 
     def ids(self, rows: Positions) -> Ids:
         return self._ids[rows]
+
+    def rows_of(self, ids: Ids) -> Positions:
+        return np.flatnonzero(np.isin(self._ids, ids))
 
     def spread_rows(self, rows: int, count: int) -> Positions:
         taken = np.flatnonzero(self._ids != EMPTY)

@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 
 import grpc
+import numpy as np
+from numpy.typing import NDArray
 
 
 def printable(text: str) -> str:
@@ -40,6 +42,27 @@ class GuardError(FreshetError):
 
     def __str__(self) -> str:
         return printable(self.args[0])
+
+
+class CapacityError(FreshetError):
+    """The origin has reached its configured capacity, and has refused the ids that it had no rows for.
+
+    All other rows are published. A Publisher stays usable. A mirror goes on, and sends the refused rows again later.
+    """
+
+    def __init__(self, table: str, ids: NDArray[np.uint64], versions: NDArray[np.uint64] | None = None) -> None:
+        super().__init__(table, ids, versions)
+        self.table = table
+        #: The refused ones.
+        self.ids = ids
+        #: What the call would have returned, with 0 for each refused row. It is None from a mirror.
+        self.versions = versions
+
+    def __str__(self) -> str:
+        return printable(
+            f"table {self.table!r}: the origin has reached its capacity, and has refused {len(self.ids)} new ids, "
+            f"such as {self.ids[0]}: delete rows, or raise origin.capacity"
+        )
 
 
 class RolledBackError(FreshetError):

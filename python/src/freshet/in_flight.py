@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from freshet.batch import Batch
 from freshet.changes import size_of_copy
-from freshet.errors import FreshetError
+from freshet.errors import CapacityError, FreshetError
 from freshet.lag import earliest
 from freshet.receipt import Receipt
 
@@ -25,6 +25,8 @@ class Outlet(Protocol):
     def submit(self, batch: Batch) -> Receipt: ...
 
     def acknowledge(self, batch: Batch, versions: NDArray[np.uint64]) -> None: ...
+
+    def keep_refused(self, batch: Batch) -> None: ...
 
     def raise_unless_transient(self, error: Exception) -> None: ...
 
@@ -78,14 +80,18 @@ class InFlight:
     def _settle_oldest(self) -> None:
         oldest = self._sent[0]
         try:
-            versions = oldest.receipt.wait()
+            versions = _versions_of(oldest.receipt)
         except (TimeoutError, FreshetError) as error:
             self._outlet.raise_unless_transient(error)
             self._send_failed_again()
         else:
             self._sent.popleft()
-            if len(versions):  # Otherwise later batches have all its rows.
-                self._outlet.acknowledge(oldest.batch, versions)
+            batch = oldest.batch
+            if not versions.all():
+                self._outlet.keep_refused(batch.some_rows(np.flatnonzero(versions == 0)))
+                batch, versions = batch.some_rows(np.flatnonzero(versions)), versions[versions != 0]
+            if len(versions):  # Otherwise later batches have all its rows, or they were refused.
+                self._outlet.acknowledge(batch, versions)
 
     def _send_failed_again(self) -> None:
         """Later batches may have failed for the same reason, so they are waited for too."""
@@ -97,9 +103,18 @@ class InFlight:
             sent.receipt = self._outlet.submit(sent.batch)
 
 
+def _versions_of(receipt: Receipt) -> NDArray[np.uint64]:
+    """A row that the origin had no room for has 0."""
+    try:
+        return receipt.wait()
+    except CapacityError as refusal:
+        assert refusal.versions is not None
+        return refusal.versions
+
+
 def _has_failed(receipt: Receipt) -> bool:
     try:
-        receipt.wait()
+        _versions_of(receipt)
     except (TimeoutError, FreshetError):
         return True
     return False

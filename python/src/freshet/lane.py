@@ -405,6 +405,7 @@ class Lane:
                 return None
             part = self._parts[self._sent]
             request = PublishToGroupRequest(group=self.group, stamp=part.stamp, pass_on=True, call=call.number)
+            request.takes_refusals = True
             if self._sent:  # If a change of leader lost the part before, this one must not land and shut it out.
                 request.after = self._parts[self._sent - 1].sequence
             part.was_sent = True

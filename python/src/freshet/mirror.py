@@ -27,7 +27,7 @@ from typing import Protocol, Self
 
 from freshet.arrays import Positions
 from freshet.changes import CHUNK, Changes, Copy, SlotChanges, Snapshot, size_of_copy
-from freshet.errors import FreshetError
+from freshet.errors import CapacityError, FreshetError
 from freshet.excerpts import RowsExcerpt, TowerExcerpt
 from freshet.exit_status import failing_the_program_if_ignored
 from freshet.first_publish import Share
@@ -273,7 +273,7 @@ class Mirror:
 
         It compares every row, and neither that nor the pacing of a first publish counts toward the timeout.
         A signal's handler may run in the middle of an update. There it publishes the model as it was at the last safe
-        moment, and raises if the model has changed since.
+        moment, and raises if the model has changed since. After a CapacityError the mirror goes on.
         """
         self._owner.check("mirror")
         with failing_the_program_if_ignored(self._number):
@@ -409,7 +409,7 @@ class Mirror:
                 try:
                     self._complete = self._flush(None, request_to_stop)
                     break
-                except _OtherRowsError:
+                except (_OtherRowsError, CapacityError):
                     raise
                 except BaseException as error:
                     stops += not isinstance(error, RuntimeError)
@@ -441,6 +441,8 @@ class Mirror:
             copied = interrupted or not whole or self._copy_everything(seconds_left)
             if not copied or not self._sender.wait(self._sender.ask_for_round(confirm=True), seconds_left):
                 raise TimeoutError("some rows are still unpublished: `freshet status` may say why")
+        if self._sender.refusal:
+            raise self._sender.refusal
         for table in self._sender.imported:
             raise _OtherRowsError(
                 f"all changes are published, but an import has written to table {table!r} since attach, so the origin "

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from freshet.answers import acknowledgement_intact
 from freshet.arrays import Positions
 from freshet.batch import Batch
-from freshet.errors import FreshetError
+from freshet.errors import CapacityError, FreshetError
 from freshet.lane import Lane, Part, seconds_until
 from freshet.owner import Owner
 from freshet.shelter import sheltered
@@ -22,7 +22,7 @@ class Receipt:
         self.values = batch.values
         #: What they were rounded to.
         self.grid = batch.grid
-        self._rows = len(batch.ids)
+        self._table, self._ids = batch.table.name, batch.ids.copy()
         self._parts: list[tuple[Lane, Part, Positions]] = []
         self._deadline = deadline
         self._awaited = 0
@@ -36,6 +36,8 @@ class Receipt:
         and that is the one returned. After an error any of the rows may or may not be published, but never over a
         publish that begins after the error was raised. That includes Ctrl-C, and whatever else a signal's handler
         raises: it gives up the batch, and is held back until what was sent has been answered or has expired.
+
+        After a CapacityError all rows but its ids are published.
         """
         self._owner.check("Receipt")
         try:
@@ -47,7 +49,10 @@ class Receipt:
         except BaseException:
             self._give_up()
             raise
-        return self._versions(self._parts)
+        versions = self._versions(self._parts)
+        if not versions.all():
+            raise CapacityError(self._table, self._ids[versions == 0], versions)
+        return versions
 
     def acknowledged(self) -> NDArray[np.uint64]:
         """Returns the versions that have come so far, with 0 for the other rows. It does not wait for a slow node."""
@@ -64,7 +69,7 @@ class Receipt:
         return has_outcomes or time.monotonic() >= self._deadline
 
     def _versions(self, parts: list[tuple[Lane, Part, Positions]]) -> NDArray[np.uint64]:
-        versions = np.zeros(self._rows, np.uint64)
+        versions = np.zeros(len(self._ids), np.uint64)
         for _, part, rows in parts:
             answer = part.answer.result(0)
             versions[rows] = answer.version

@@ -24,7 +24,7 @@ from numpy.typing import NDArray
 from freshet.arrays import Ids
 from freshet.batch import Batch
 from freshet.changes import CHUNK, Cancellation, Changes, Copy, HostCopy, SlotChanges, Snapshot, newest_rows
-from freshet.errors import FreshetError
+from freshet.errors import CapacityError, FreshetError
 from freshet.excerpts import RowsExcerpt, TowerExcerpt
 from freshet.first_publish import FirstPublish, Share
 from freshet.in_flight import InFlight
@@ -33,6 +33,7 @@ from freshet.lag import earliest
 from freshet.load import Load
 from freshet.publisher import Publisher
 from freshet.receipt import Receipt
+from freshet.refused_rows import RefusedRows
 from freshet.slots import Reassignment, are_shared
 from freshet.succession import UNKNOWN_FIRST_WEIGHTS, Comparison, age_of, check_same_run, hash_of
 from freshet.table import Table
@@ -163,6 +164,8 @@ class Sender:
         self.expired: dict[str, Ids] = {}
         #: The tables that an import had written to since attach, as of the last flush.
         self.imported: list[str] = []
+        #: Names rows that the origin had no room for, as of the last flush.
+        self.refusal: CapacityError | None = None
         self.failure: Exception | None = None
         #: Once it is set, the publisher queues none of this mirror's rows.
         self.closed = threading.Event()
@@ -174,6 +177,7 @@ class Sender:
         )
         self._first_publish = FirstPublish(self._origin, publisher._stamp.writer, share)
         self._waiting = WaitingRows(self.load)
+        self._refused = RefusedRows([queue.changes for queue in embeddings])
         self._in_flight = InFlight(self, lambda: CAPACITY // 4)
         # Whether the last round is only training, which nobody waits for. If not, it leaves nothing in flight.
         self._may_straggle = False
@@ -539,6 +543,7 @@ class Sender:
 
         self._may_straggle = not (is_asked or finds_expired or self._waiting or self._first_publish.is_open)
         self._await_rows()
+        self._refused.mark_unpublished()
         _note_trained(trained)
         for tower, snapshot in towers:
             if tower.description.has_changed():  # It goes out only with weights.
@@ -618,12 +623,14 @@ class Sender:
         self.load.end_round(self._publisher.release, had_all_rows=self._had_all_rows)
         ends_a_flush = self._rounds_done < self._confirm_in <= self._rounds_begun
         ends_attach = self._first_publish.is_open and self._attached_at < (self._oldest_unpublished() or math.inf)
+        refusal = self._refused.error() if ends_a_flush or ends_attach else None
+        ends_attach = ends_attach and not refusal  # A table is not whole while rows of it are refused.
         if ends_a_flush or ends_attach:
             self._confirm()  # What the origin has acknowledged counts only if no fence has come since.
         if ends_attach or not self._first_publish.is_open:
             self._first_publish.finish()
         if ends_a_flush:
-            self.imported = self._first_publish.imported_tables()
+            self.imported, self.refusal = self._first_publish.imported_tables(), refusal
 
     def _send_granted(self) -> None:
         batches: list[Batch] = []
@@ -702,6 +709,10 @@ class Sender:
                 self._options.on_published(batch, versions)
             except TimeoutError as error:  # It would pass for the origin's, and have the rows sent again.
                 raise FreshetError(f"on_published raised {error!r}: catch that in it") from error
+
+    def keep_refused(self, batch: Batch) -> None:
+        self.progress_at = time.monotonic()
+        self._refused.add(batch)
 
     def _retry(self, call: Callable[[], object]) -> None:
         """An origin that is away is waited for."""

@@ -15,7 +15,7 @@ _sym_db = _symbol_database.Default()
 from freshet.v1 import directory_pb2 as freshet_dot_v1_dot_directory__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18\x66reshet/v1/publish.proto\x12\nfreshet.v1\x1a\x1a\x66reshet/v1/directory.proto\"#\n\x11OpenWriterRequest\x12\x0e\n\x06writer\x18\x01 \x01(\t\"J\n\x12OpenWriterResponse\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\x12%\n\x03now\x18\x02 \x01(\x0b\x32\x18.freshet.v1.ClockReading\"J\n\x05Stamp\x12\x0e\n\x06writer\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x10\n\x08sequence\x18\x03 \x01(\x04\x12\x10\n\x08\x63hecksum\x18\x04 \x01(\x06\"\xc6\x01\n\x04Rows\x12\r\n\x05table\x18\x01 \x01(\t\x12\x0b\n\x03ids\x18\x02 \x03(\x06\x12\x0e\n\x06values\x18\x03 \x01(\x0c\x12\x0f\n\x07\x64\x65letes\x18\x04 \x03(\x06\x12\x12\n\nimportance\x18\x05 \x03(\x02\x12\x0c\n\x04\x62ulk\x18\x06 \x01(\x08\x12\x10\n\x08\x63hecksum\x18\x07 \x01(\x06\x12\r\n\x05paced\x18\x08 \x01(\x08\x12\x10\n\x08rollback\x18\x46 \x01(\x08\x12\x1a\n\rnames_release\x18P \x01(\x08H\x00\x88\x01\x01\x42\x10\n\x0e_names_release\"\x92\x01\n\x0ePublishRequest\x12\x1e\n\x04rows\x18\x01 \x01(\x0b\x32\x10.freshet.v1.Rows\x12 \n\x05stamp\x18\x02 \x01(\x0b\x32\x11.freshet.v1.Stamp\x12)\n\x07\x65xpires\x18\x03 \x01(\x0b\x32\x18.freshet.v1.ClockReading\x12\x13\n\x0blifetime_ms\x18\x04 \x01(\x04\"\\\n\x0fPublishResponse\x12\x10\n\x08versions\x18\x01 \x03(\x06\x12\x10\n\x08\x63hecksum\x18\x02 \x01(\x06\x12%\n\x03now\x18\x03 \x01(\x0b\x32\x18.freshet.v1.ClockReading\"\x87\x02\n\x15PublishToGroupRequest\x12\r\n\x05group\x18\x01 \x01(\r\x12\x1e\n\x04rows\x18\x02 \x01(\x0b\x32\x10.freshet.v1.Rows\x12 \n\x05stamp\x18\x03 \x01(\x0b\x32\x11.freshet.v1.Stamp\x12\r\n\x05\x61\x66ter\x18\x04 \x01(\x04\x12)\n\x07\x65xpires\x18\x05 \x01(\x0b\x32\x18.freshet.v1.ClockReading\x12\x13\n\x0blifetime_ms\x18\x07 \x01(\x04\x12\x0f\n\x07pass_on\x18\x1e \x01(\x08\x12\x0c\n\x04\x63\x61ll\x18\x06 \x01(\x04\x12/\n\x04more\x18_ \x03(\x0b\x32!.freshet.v1.PublishToGroupRequest\"@\n\x15PublishToNodeResponse\x12\'\n\x07\x61nswers\x18\x01 \x03(\x0b\x32\x16.freshet.v1.CallAnswer\"{\n\nCallAnswer\x12\x0c\n\x04\x63\x61ll\x18\x01 \x01(\x04\x12\x35\n\tpublished\x18\x02 \x01(\x0b\x32\".freshet.v1.PublishToGroupResponse\x12(\n\x07refusal\x18\x03 \x01(\x0b\x32\x17.freshet.v1.CallRefusal\"\x94\x01\n\x0b\x43\x61llRefusal\x12\x0c\n\x04\x63ode\x18\x01 \x01(\r\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x10\n\x08sequence\x18\x03 \x01(\x04\x12%\n\x03now\x18\x04 \x01(\x0b\x32\x18.freshet.v1.ClockReading\x12-\n\tviolation\x18\x46 \x01(\x0b\x32\x1a.freshet.v1.GuardViolation\"[\n\x0eGuardViolation\x12\r\n\x05table\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\x06\x12\x0f\n\x07setting\x18\x03 \x01(\t\x12\x0e\n\x06\x66igure\x18\x04 \x01(\x01\x12\r\n\x05limit\x18\x05 \x01(\x01\"\xa3\x01\n\x16PublishToGroupResponse\x12\x0f\n\x07version\x18\x01 \x01(\x06\x12\x11\n\tunchanged\x18\x02 \x03(\r\x12\x1a\n\x12unchanged_versions\x18\x03 \x03(\x06\x12\x10\n\x08sequence\x18\x04 \x01(\x04\x12%\n\x03now\x18\x05 \x01(\x0b\x32\x18.freshet.v1.ClockReading\x12\x10\n\x08\x63hecksum\x18\x06 \x01(\x06\"3\n\x0c\x43lockReading\x12\r\n\x05\x63lock\x18\x01 \x01(\x06\x12\x14\n\x0cmilliseconds\x18\x02 \x01(\x04\";\n\x13WatchLeadersRequest\x12\x0e\n\x06\x63lient\x18\x01 \x01(\x06\x12\x14\n\x0conly_changes\x18\x02 \x01(\x08\"\xa2\x04\n\x14WatchLeadersResponse\x12:\n\x05terms\x18\x01 \x03(\x0b\x32+.freshet.v1.WatchLeadersResponse.TermsEntry\x12\x0f\n\x07origins\x18\x02 \x03(\t\x12:\n\x05grids\x18\x03 \x03(\x0b\x32+.freshet.v1.WatchLeadersResponse.GridsEntry\x12>\n\x07reached\x18\x1e \x03(\x0b\x32-.freshet.v1.WatchLeadersResponse.ReachedEntry\x12I\n\rreached_grids\x18\x1f \x03(\x0b\x32\x32.freshet.v1.WatchLeadersResponse.ReachedGridsEntry\x12\x11\n\tunchanged\x18  \x01(\x08\x1a,\n\nTermsEntry\x12\x0b\n\x03key\x18\x01 \x01(\r\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01\x1a>\n\nGridsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x1f\n\x05value\x18\x02 \x01(\x0b\x32\x10.freshet.v1.Grid:\x02\x38\x01\x1a.\n\x0cReachedEntry\x12\x0b\n\x03key\x18\x01 \x01(\r\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01\x1a\x45\n\x11ReachedGridsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x1f\n\x05value\x18\x02 \x01(\x0b\x32\x10.freshet.v1.Grid:\x02\x38\x01\"=\n\x0bReadRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\x0b\n\x03ids\x18\x02 \x03(\x06\x12\x12\n\nlocal_only\x18\x03 \x01(\x08\"B\n\x0cReadResponse\x12\x10\n\x08versions\x18\x01 \x03(\x06\x12\x0e\n\x06values\x18\x02 \x03(\x0c\x12\x10\n\x08\x63hecksum\x18\x03 \x01(\x06\x32\xe9\x03\n\x0ePublishService\x12K\n\nOpenWriter\x12\x1d.freshet.v1.OpenWriterRequest\x1a\x1e.freshet.v1.OpenWriterResponse\x12\x42\n\x07Publish\x12\x1a.freshet.v1.PublishRequest\x1a\x1b.freshet.v1.PublishResponse\x12[\n\x0ePublishToGroup\x12!.freshet.v1.PublishToGroupRequest\x1a\".freshet.v1.PublishToGroupResponse(\x01\x30\x01\x12Y\n\rPublishToNode\x12!.freshet.v1.PublishToGroupRequest\x1a!.freshet.v1.PublishToNodeResponse(\x01\x30\x01\x12S\n\x0cWatchLeaders\x12\x1f.freshet.v1.WatchLeadersRequest\x1a .freshet.v1.WatchLeadersResponse0\x01\x12\x39\n\x04Read\x12\x17.freshet.v1.ReadRequest\x1a\x18.freshet.v1.ReadResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18\x66reshet/v1/publish.proto\x12\nfreshet.v1\x1a\x1a\x66reshet/v1/directory.proto\"#\n\x11OpenWriterRequest\x12\x0e\n\x06writer\x18\x01 \x01(\t\"J\n\x12OpenWriterResponse\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\x12%\n\x03now\x18\x02 \x01(\x0b\x32\x18.freshet.v1.ClockReading\"J\n\x05Stamp\x12\x0e\n\x06writer\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x10\n\x08sequence\x18\x03 \x01(\x04\x12\x10\n\x08\x63hecksum\x18\x04 \x01(\x06\"\xc6\x01\n\x04Rows\x12\r\n\x05table\x18\x01 \x01(\t\x12\x0b\n\x03ids\x18\x02 \x03(\x06\x12\x0e\n\x06values\x18\x03 \x01(\x0c\x12\x0f\n\x07\x64\x65letes\x18\x04 \x03(\x06\x12\x12\n\nimportance\x18\x05 \x03(\x02\x12\x0c\n\x04\x62ulk\x18\x06 \x01(\x08\x12\x10\n\x08\x63hecksum\x18\x07 \x01(\x06\x12\r\n\x05paced\x18\x08 \x01(\x08\x12\x10\n\x08rollback\x18\x46 \x01(\x08\x12\x1a\n\rnames_release\x18P \x01(\x08H\x00\x88\x01\x01\x42\x10\n\x0e_names_release\"\xaa\x01\n\x0ePublishRequest\x12\x1e\n\x04rows\x18\x01 \x01(\x0b\x32\x10.freshet.v1.Rows\x12 \n\x05stamp\x18\x02 \x01(\x0b\x32\x11.freshet.v1.Stamp\x12)\n\x07\x65xpires\x18\x03 \x01(\x0b\x32\x18.freshet.v1.ClockReading\x12\x13\n\x0blifetime_ms\x18\x04 \x01(\x04\x12\x16\n\x0etakes_refusals\x18\x05 \x01(\x08\"\\\n\x0fPublishResponse\x12\x10\n\x08versions\x18\x01 \x03(\x06\x12\x10\n\x08\x63hecksum\x18\x02 \x01(\x06\x12%\n\x03now\x18\x03 \x01(\x0b\x32\x18.freshet.v1.ClockReading\"\x9f\x02\n\x15PublishToGroupRequest\x12\r\n\x05group\x18\x01 \x01(\r\x12\x1e\n\x04rows\x18\x02 \x01(\x0b\x32\x10.freshet.v1.Rows\x12 \n\x05stamp\x18\x03 \x01(\x0b\x32\x11.freshet.v1.Stamp\x12\r\n\x05\x61\x66ter\x18\x04 \x01(\x04\x12)\n\x07\x65xpires\x18\x05 \x01(\x0b\x32\x18.freshet.v1.ClockReading\x12\x13\n\x0blifetime_ms\x18\x07 \x01(\x04\x12\x16\n\x0etakes_refusals\x18\x08 \x01(\x08\x12\x0f\n\x07pass_on\x18\x1e \x01(\x08\x12\x0c\n\x04\x63\x61ll\x18\x06 \x01(\x04\x12/\n\x04more\x18_ \x03(\x0b\x32!.freshet.v1.PublishToGroupRequest\"@\n\x15PublishToNodeResponse\x12\'\n\x07\x61nswers\x18\x01 \x03(\x0b\x32\x16.freshet.v1.CallAnswer\"{\n\nCallAnswer\x12\x0c\n\x04\x63\x61ll\x18\x01 \x01(\x04\x12\x35\n\tpublished\x18\x02 \x01(\x0b\x32\".freshet.v1.PublishToGroupResponse\x12(\n\x07refusal\x18\x03 \x01(\x0b\x32\x17.freshet.v1.CallRefusal\"\x94\x01\n\x0b\x43\x61llRefusal\x12\x0c\n\x04\x63ode\x18\x01 \x01(\r\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x10\n\x08sequence\x18\x03 \x01(\x04\x12%\n\x03now\x18\x04 \x01(\x0b\x32\x18.freshet.v1.ClockReading\x12-\n\tviolation\x18\x46 \x01(\x0b\x32\x1a.freshet.v1.GuardViolation\"[\n\x0eGuardViolation\x12\r\n\x05table\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\x06\x12\x0f\n\x07setting\x18\x03 \x01(\t\x12\x0e\n\x06\x66igure\x18\x04 \x01(\x01\x12\r\n\x05limit\x18\x05 \x01(\x01\"\xa3\x01\n\x16PublishToGroupResponse\x12\x0f\n\x07version\x18\x01 \x01(\x06\x12\x11\n\tunchanged\x18\x02 \x03(\r\x12\x1a\n\x12unchanged_versions\x18\x03 \x03(\x06\x12\x10\n\x08sequence\x18\x04 \x01(\x04\x12%\n\x03now\x18\x05 \x01(\x0b\x32\x18.freshet.v1.ClockReading\x12\x10\n\x08\x63hecksum\x18\x06 \x01(\x06\"3\n\x0c\x43lockReading\x12\r\n\x05\x63lock\x18\x01 \x01(\x06\x12\x14\n\x0cmilliseconds\x18\x02 \x01(\x04\";\n\x13WatchLeadersRequest\x12\x0e\n\x06\x63lient\x18\x01 \x01(\x06\x12\x14\n\x0conly_changes\x18\x02 \x01(\x08\"\xa2\x04\n\x14WatchLeadersResponse\x12:\n\x05terms\x18\x01 \x03(\x0b\x32+.freshet.v1.WatchLeadersResponse.TermsEntry\x12\x0f\n\x07origins\x18\x02 \x03(\t\x12:\n\x05grids\x18\x03 \x03(\x0b\x32+.freshet.v1.WatchLeadersResponse.GridsEntry\x12>\n\x07reached\x18\x1e \x03(\x0b\x32-.freshet.v1.WatchLeadersResponse.ReachedEntry\x12I\n\rreached_grids\x18\x1f \x03(\x0b\x32\x32.freshet.v1.WatchLeadersResponse.ReachedGridsEntry\x12\x11\n\tunchanged\x18  \x01(\x08\x1a,\n\nTermsEntry\x12\x0b\n\x03key\x18\x01 \x01(\r\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01\x1a>\n\nGridsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x1f\n\x05value\x18\x02 \x01(\x0b\x32\x10.freshet.v1.Grid:\x02\x38\x01\x1a.\n\x0cReachedEntry\x12\x0b\n\x03key\x18\x01 \x01(\r\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01\x1a\x45\n\x11ReachedGridsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x1f\n\x05value\x18\x02 \x01(\x0b\x32\x10.freshet.v1.Grid:\x02\x38\x01\"=\n\x0bReadRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\x0b\n\x03ids\x18\x02 \x03(\x06\x12\x12\n\nlocal_only\x18\x03 \x01(\x08\"B\n\x0cReadResponse\x12\x10\n\x08versions\x18\x01 \x03(\x06\x12\x0e\n\x06values\x18\x02 \x03(\x0c\x12\x10\n\x08\x63hecksum\x18\x03 \x01(\x06\x32\xe9\x03\n\x0ePublishService\x12K\n\nOpenWriter\x12\x1d.freshet.v1.OpenWriterRequest\x1a\x1e.freshet.v1.OpenWriterResponse\x12\x42\n\x07Publish\x12\x1a.freshet.v1.PublishRequest\x1a\x1b.freshet.v1.PublishResponse\x12[\n\x0ePublishToGroup\x12!.freshet.v1.PublishToGroupRequest\x1a\".freshet.v1.PublishToGroupResponse(\x01\x30\x01\x12Y\n\rPublishToNode\x12!.freshet.v1.PublishToGroupRequest\x1a!.freshet.v1.PublishToNodeResponse(\x01\x30\x01\x12S\n\x0cWatchLeaders\x12\x1f.freshet.v1.WatchLeadersRequest\x1a .freshet.v1.WatchLeadersResponse0\x01\x12\x39\n\x04Read\x12\x17.freshet.v1.ReadRequest\x1a\x18.freshet.v1.ReadResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -40,39 +40,39 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_ROWS']._serialized_start=258
   _globals['_ROWS']._serialized_end=456
   _globals['_PUBLISHREQUEST']._serialized_start=459
-  _globals['_PUBLISHREQUEST']._serialized_end=605
-  _globals['_PUBLISHRESPONSE']._serialized_start=607
-  _globals['_PUBLISHRESPONSE']._serialized_end=699
-  _globals['_PUBLISHTOGROUPREQUEST']._serialized_start=702
-  _globals['_PUBLISHTOGROUPREQUEST']._serialized_end=965
-  _globals['_PUBLISHTONODERESPONSE']._serialized_start=967
-  _globals['_PUBLISHTONODERESPONSE']._serialized_end=1031
-  _globals['_CALLANSWER']._serialized_start=1033
-  _globals['_CALLANSWER']._serialized_end=1156
-  _globals['_CALLREFUSAL']._serialized_start=1159
-  _globals['_CALLREFUSAL']._serialized_end=1307
-  _globals['_GUARDVIOLATION']._serialized_start=1309
-  _globals['_GUARDVIOLATION']._serialized_end=1400
-  _globals['_PUBLISHTOGROUPRESPONSE']._serialized_start=1403
-  _globals['_PUBLISHTOGROUPRESPONSE']._serialized_end=1566
-  _globals['_CLOCKREADING']._serialized_start=1568
-  _globals['_CLOCKREADING']._serialized_end=1619
-  _globals['_WATCHLEADERSREQUEST']._serialized_start=1621
-  _globals['_WATCHLEADERSREQUEST']._serialized_end=1680
-  _globals['_WATCHLEADERSRESPONSE']._serialized_start=1683
-  _globals['_WATCHLEADERSRESPONSE']._serialized_end=2229
-  _globals['_WATCHLEADERSRESPONSE_TERMSENTRY']._serialized_start=2002
-  _globals['_WATCHLEADERSRESPONSE_TERMSENTRY']._serialized_end=2046
-  _globals['_WATCHLEADERSRESPONSE_GRIDSENTRY']._serialized_start=2048
-  _globals['_WATCHLEADERSRESPONSE_GRIDSENTRY']._serialized_end=2110
-  _globals['_WATCHLEADERSRESPONSE_REACHEDENTRY']._serialized_start=2112
-  _globals['_WATCHLEADERSRESPONSE_REACHEDENTRY']._serialized_end=2158
-  _globals['_WATCHLEADERSRESPONSE_REACHEDGRIDSENTRY']._serialized_start=2160
-  _globals['_WATCHLEADERSRESPONSE_REACHEDGRIDSENTRY']._serialized_end=2229
-  _globals['_READREQUEST']._serialized_start=2231
-  _globals['_READREQUEST']._serialized_end=2292
-  _globals['_READRESPONSE']._serialized_start=2294
-  _globals['_READRESPONSE']._serialized_end=2360
-  _globals['_PUBLISHSERVICE']._serialized_start=2363
-  _globals['_PUBLISHSERVICE']._serialized_end=2852
+  _globals['_PUBLISHREQUEST']._serialized_end=629
+  _globals['_PUBLISHRESPONSE']._serialized_start=631
+  _globals['_PUBLISHRESPONSE']._serialized_end=723
+  _globals['_PUBLISHTOGROUPREQUEST']._serialized_start=726
+  _globals['_PUBLISHTOGROUPREQUEST']._serialized_end=1013
+  _globals['_PUBLISHTONODERESPONSE']._serialized_start=1015
+  _globals['_PUBLISHTONODERESPONSE']._serialized_end=1079
+  _globals['_CALLANSWER']._serialized_start=1081
+  _globals['_CALLANSWER']._serialized_end=1204
+  _globals['_CALLREFUSAL']._serialized_start=1207
+  _globals['_CALLREFUSAL']._serialized_end=1355
+  _globals['_GUARDVIOLATION']._serialized_start=1357
+  _globals['_GUARDVIOLATION']._serialized_end=1448
+  _globals['_PUBLISHTOGROUPRESPONSE']._serialized_start=1451
+  _globals['_PUBLISHTOGROUPRESPONSE']._serialized_end=1614
+  _globals['_CLOCKREADING']._serialized_start=1616
+  _globals['_CLOCKREADING']._serialized_end=1667
+  _globals['_WATCHLEADERSREQUEST']._serialized_start=1669
+  _globals['_WATCHLEADERSREQUEST']._serialized_end=1728
+  _globals['_WATCHLEADERSRESPONSE']._serialized_start=1731
+  _globals['_WATCHLEADERSRESPONSE']._serialized_end=2277
+  _globals['_WATCHLEADERSRESPONSE_TERMSENTRY']._serialized_start=2050
+  _globals['_WATCHLEADERSRESPONSE_TERMSENTRY']._serialized_end=2094
+  _globals['_WATCHLEADERSRESPONSE_GRIDSENTRY']._serialized_start=2096
+  _globals['_WATCHLEADERSRESPONSE_GRIDSENTRY']._serialized_end=2158
+  _globals['_WATCHLEADERSRESPONSE_REACHEDENTRY']._serialized_start=2160
+  _globals['_WATCHLEADERSRESPONSE_REACHEDENTRY']._serialized_end=2206
+  _globals['_WATCHLEADERSRESPONSE_REACHEDGRIDSENTRY']._serialized_start=2208
+  _globals['_WATCHLEADERSRESPONSE_REACHEDGRIDSENTRY']._serialized_end=2277
+  _globals['_READREQUEST']._serialized_start=2279
+  _globals['_READREQUEST']._serialized_end=2340
+  _globals['_READRESPONSE']._serialized_start=2342
+  _globals['_READRESPONSE']._serialized_end=2408
+  _globals['_PUBLISHSERVICE']._serialized_start=2411
+  _globals['_PUBLISHSERVICE']._serialized_end=2900
 # @@protoc_insertion_point(module_scope)

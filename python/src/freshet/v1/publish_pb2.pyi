@@ -57,16 +57,18 @@ class Rows(_message.Message):
     def __init__(self, table: _Optional[str] = ..., ids: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., importance: _Optional[_Iterable[float]] = ..., bulk: bool = ..., checksum: _Optional[int] = ..., paced: bool = ..., rollback: bool = ..., names_release: bool = ...) -> None: ...
 
 class PublishRequest(_message.Message):
-    __slots__ = ("rows", "stamp", "expires", "lifetime_ms")
+    __slots__ = ("rows", "stamp", "expires", "lifetime_ms", "takes_refusals")
     ROWS_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
     EXPIRES_FIELD_NUMBER: _ClassVar[int]
     LIFETIME_MS_FIELD_NUMBER: _ClassVar[int]
+    TAKES_REFUSALS_FIELD_NUMBER: _ClassVar[int]
     rows: Rows
     stamp: Stamp
     expires: ClockReading
     lifetime_ms: int
-    def __init__(self, rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ..., expires: _Optional[_Union[ClockReading, _Mapping]] = ..., lifetime_ms: _Optional[int] = ...) -> None: ...
+    takes_refusals: bool
+    def __init__(self, rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ..., expires: _Optional[_Union[ClockReading, _Mapping]] = ..., lifetime_ms: _Optional[int] = ..., takes_refusals: bool = ...) -> None: ...
 
 class PublishResponse(_message.Message):
     __slots__ = ("versions", "checksum", "now")
@@ -79,13 +81,14 @@ class PublishResponse(_message.Message):
     def __init__(self, versions: _Optional[_Iterable[int]] = ..., checksum: _Optional[int] = ..., now: _Optional[_Union[ClockReading, _Mapping]] = ...) -> None: ...
 
 class PublishToGroupRequest(_message.Message):
-    __slots__ = ("group", "rows", "stamp", "after", "expires", "lifetime_ms", "pass_on", "call", "more")
+    __slots__ = ("group", "rows", "stamp", "after", "expires", "lifetime_ms", "takes_refusals", "pass_on", "call", "more")
     GROUP_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     EXPIRES_FIELD_NUMBER: _ClassVar[int]
     LIFETIME_MS_FIELD_NUMBER: _ClassVar[int]
+    TAKES_REFUSALS_FIELD_NUMBER: _ClassVar[int]
     PASS_ON_FIELD_NUMBER: _ClassVar[int]
     CALL_FIELD_NUMBER: _ClassVar[int]
     MORE_FIELD_NUMBER: _ClassVar[int]
@@ -95,10 +98,11 @@ class PublishToGroupRequest(_message.Message):
     after: int
     expires: ClockReading
     lifetime_ms: int
+    takes_refusals: bool
     pass_on: bool
     call: int
     more: _containers.RepeatedCompositeFieldContainer[PublishToGroupRequest]
-    def __init__(self, group: _Optional[int] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ..., after: _Optional[int] = ..., expires: _Optional[_Union[ClockReading, _Mapping]] = ..., lifetime_ms: _Optional[int] = ..., pass_on: bool = ..., call: _Optional[int] = ..., more: _Optional[_Iterable[_Union[PublishToGroupRequest, _Mapping]]] = ...) -> None: ...
+    def __init__(self, group: _Optional[int] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ..., after: _Optional[int] = ..., expires: _Optional[_Union[ClockReading, _Mapping]] = ..., lifetime_ms: _Optional[int] = ..., takes_refusals: bool = ..., pass_on: bool = ..., call: _Optional[int] = ..., more: _Optional[_Iterable[_Union[PublishToGroupRequest, _Mapping]]] = ...) -> None: ...
 
 class PublishToNodeResponse(_message.Message):
     __slots__ = ("answers",)

@@ -1,0 +1,68 @@
+package intake
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
+)
+
+// measureEvery is how often a group's rows are measured while it is published to. So much of its growth can pass its capacity.
+const measureEvery = 50 * time.Millisecond
+
+// groupSize is the last measurement of a group's rows.
+type groupSize struct{ bytes, dueAt atomic.Int64 }
+
+// capacityFlag returns NoNewRows if a request's group is full. A rollback brings back only rows that there once was room for.
+func (p *pass) capacityFlag(c *candidate) entry.Flags {
+	if c.table.GroupCapacity == 0 || c.Rows.Rollback {
+		return 0
+	}
+	size := &p.sizes[c.Group]
+	if dueAt := size.dueAt.Load(); int64(p.began) >= dueAt && size.dueAt.CompareAndSwap(dueAt, int64(p.began+measureEvery)) {
+		size.bytes.Store(p.ledgers[c.Group].View().RowBytes())
+	}
+	if size.bytes.Load() < c.table.GroupCapacity {
+		return 0
+	}
+	return entry.NoNewRows
+}
+
+func countRefused(versions []uint64) (count int) {
+	for _, version := range versions {
+		if version == batch.Refused {
+			count++
+		}
+	}
+	return count
+}
+
+// refusalOfNewIDs is for a caller that has not set takes_refusals, and so might not notice a row with no version. It names the first few of ids, if any.
+func refusalOfNewIDs(count int, ids []uint64) error {
+	const mostNamed = 10
+	named := ""
+	if len(ids) > 0 {
+		named = fmt.Sprintf(", such as %d", ids[:min(len(ids), mostNamed)])
+	}
+	return status.Errorf(codes.InvalidArgument, "the origin has reached its capacity, and has refused %d new ids%s. The other rows are published. "+
+		"Delete rows, or raise origin.capacity. To be told of each refused id, set takes_refusals", count, named)
+}
+
+// checkNoneRefused takes the ids of a request and their versions.
+func checkNoneRefused(ids, versions []uint64) error {
+	var refused []uint64
+	for i, id := range ids {
+		if versions[i] == batch.Refused {
+			refused = append(refused, id)
+		}
+	}
+	if len(refused) == 0 {
+		return nil
+	}
+	return refusalOfNewIDs(len(refused), refused)
+}

@@ -1,0 +1,70 @@
+package ledger
+
+// A leader whose group has reached its capacity gives each publish the flag NoNewRows. Such a publish writes the rows
+// that exist, and refuses the others. Its answer lists those as unchanged, with the version Refused.
+//
+// Only the leader measures the group, so the members' configurations may differ. They agree on which rows are refused,
+// even if one replays the entry over an image that ran ahead: a row there is as the others saw it, or else newer than the entry.
+
+import (
+	"slices"
+
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
+)
+
+// removeNew takes out of a locked copy's writes those whose rows have not existed since before a version, and reports them as refused.
+func (l *Ledger) removeNew(at int, version row.Version) {
+	rows := l.copies[at].Partition.Rows
+	l.writes[at] = slices.DeleteFunc(l.writes[at], func(write exporter.Write) bool {
+		if write.Value == nil {
+			return false
+		}
+		present := storedRow(rows, write.Table, write.Key)
+		if !present.Deleted() || present.Version >= version || rows.Damaged() {
+			return false
+		}
+		l.noteUnchanged(write.Position, batch.Refused)
+		return true
+	})
+}
+
+// storedRow gives a row that is not found the version of its tombstone or its table's drop, where a reader would get the frontier.
+func storedRow(rows *rowset.Set, id row.Table, key row.Key) row.Row {
+	table := rows.Existing(id)
+	if table == nil {
+		return row.Row{}
+	}
+	if slot, found := table.Find(key); found {
+		return rows.Read(table, slot)
+	}
+	return row.Row{Version: rows.DroppedAt(table)}
+}
+
+// reportRefused answers a retry without any record of what the original did. If that had written a row, the row or its
+// tombstone would still be there, whatever the capacity is now. Once tombstones of that age have gone, only the retry's own flag is left to go by.
+func (l *Ledger) reportRefused(at int, retry publish, original row.Version) {
+	if original > l.copies[at].Partition.Rows.Horizon || retry.Has(entry.NoNewRows) {
+		l.removeNew(at, original)
+	}
+}
+
+// RowBytes returns what counts against the group's capacity: the values of its live rows, without dense layers.
+func (v View) RowBytes() (bytes int64) {
+	l := v.ledger
+	l.swapping.RLock()
+	defer l.swapping.RUnlock()
+	for _, held := range l.copies {
+		held.RLock()
+		for _, table := range held.Partition.Rows.Tables() {
+			if id := table.ID(); !id.Dense() {
+				bytes += int64(table.Len()-table.Tombstones()) * int64(id.Width())
+			}
+		}
+		held.RUnlock()
+	}
+	return bytes
+}
