@@ -48,7 +48,6 @@ The old file now gives way if the disk has less room than the rows take. It does
 
 ## Not done
 
-- **The origin has no capacity.** It takes new ids until its own memory ends, and a shard's hosts fill together, so the shard refuses after the bound unless someone acts on the warning.
-  The plan is a limit in the configuration, past which the ledger refuses new ids by name, with rollbacks and rescues exempt. It needs both clients and the mirrors to keep refused rows.
+- The origin has [a capacity](the-origins-capacity.md) only if its configuration gives one.
 - Deletes do not reach a full copy, since they share a session with the new ids. [Drops do](bugs/881-full-copy-hears-of-no-drop.md).
 - The limit was a made-up `memory.high` in every test. No test had a kernel enforce it, or a machine run out.
