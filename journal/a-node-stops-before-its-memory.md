@@ -36,10 +36,10 @@ A slab kept its peak. With 90% of one table deleted and as many rows put into an
 |---|---|
 | Return the pages that have only free slots | Worked out, not built: scattered deletes of 90% empty 60% of the pages at 1 KB a row, and 19% at 276 bytes |
 | One slab for all tables of a width | Slots are dense for each table, and index much else |
-| **Move the last rows into the free slots, and cut the slab's end off** | Chosen, for plain hosts |
+| **Move the last rows into the free slots, and cut the slab's end off** | Chosen |
 
 The same host now falls from 262 to 67 MB after the deletes. A step moves at most 1 MB under the lock, once an eighth of a table's slots are free. It begins only after the tombstones have gone, two bounds after the deletes.
-Backlogs and logs name rows by slot, so a copy that has feeds does not compact. A relay or origin node gets that memory back only by a restart, which loads its rows densely. The index keeps its peak everywhere, at 10 bytes a row.
+Relays and origin nodes [do the same](bugs/800-deleted-rows-keep-their-memory.md). The index keeps its peak everywhere, at 10 bytes a row.
 
 ## A disk with room for one save
 

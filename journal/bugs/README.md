@@ -477,7 +477,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 787: [An export of a moment, and a salvage, left a table's options out](787-export-of-a-moment-drops-options.md)
 - 788: [A rescue served a backup's rows under a lost model's options](788-lost-options-on-a-backups-rows.md)
 - 789: [An import went on over the rows of a mirror with `initial=False`](789-import-goes-on-beside-a-lazy-mirror.md)
-- 800: [Deleted rows keep their memory on relays and origin nodes](800-deleted-rows-keep-their-memory.md) (fixed in part)
+- 800: [Deleted rows keep their memory on relays and origin nodes](800-deleted-rows-keep-their-memory.md)
 - 830: [A link's receive buffer doubled each time that it was released](830-receive-buffer-doubled.md)
 - 880: [A relay replayed its log past its memory limit](880-replay-past-the-memory-limit.md)
 - 881: [A full host kept a retired release](881-full-copy-hears-of-no-drop.md)

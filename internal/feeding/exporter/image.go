@@ -27,6 +27,7 @@ func (c *Copy) Save(w io.Writer) (row.Version, error) { return c.SaveWithin(w, m
 
 // SaveWithin is Save with at most so many bytes of backlogs for each byte of rows.
 func (c *Copy) SaveWithin(w io.Writer, ratio float64) (row.Version, error) {
+	defer c.KeepSlots()()
 	c.Lock()
 	c.Partition.StopSharing()
 	rows := c.BeginSave()

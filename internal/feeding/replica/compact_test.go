@@ -9,7 +9,6 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestAHostGivesBackTheMemoryOfDeletedRows(t *testing.T) {
@@ -18,12 +17,15 @@ func TestAHostGivesBackTheMemoryOfDeletedRows(t *testing.T) {
 }
 
 func TestARelayGivesBackTheMemoryOfDeletedRows(t *testing.T) {
-	if knownbug.StillFails(t, "a tenth of the rows take") {
-		return
-	}
 	c := newChain(t, "relay")
 	c.addHost("relay")
 	expectMemoryBack(t, c, c.relay.Node.Node)
+}
+
+func TestAnOriginNodeGivesBackTheMemoryOfDeletedRows(t *testing.T) {
+	c := newChain(t, "relay")
+	c.addHost("relay")
+	expectMemoryBack(t, c, c.origin.Node)
 }
 
 func expectMemoryBack(t *testing.T, c *chain, node *replica.Node) {

@@ -14,12 +14,17 @@ import (
 
 // Save writes an image while rows go on changing, and returns its frontier.
 func (c *Copy) Save(w io.Writer) (row.Version, error) {
-	c.saves.Add(1)
-	defer c.saves.Add(-1)
+	defer c.KeepSlots()()
 	c.Lock()
 	rows := c.BeginSave()
 	c.Unlock()
 	return rows.SaveWith(w, c.RLocker(), c.soundHistory)
+}
+
+// KeepSlots stops rows from being moved to other slots, until release is called.
+func (c *Copy) KeepSlots() (release func()) {
+	c.saves.Add(1)
+	return func() { c.saves.Add(-1) }
 }
 
 // BeginSave notes that an image is about to be written, and returns the rows to write.

@@ -60,18 +60,24 @@ func (c *Copy) settle(now time.Duration) {
 	}
 }
 
-// compact gives back the memory of deleted rows on a plain host, one step a tick.
+// compact gives back the memory of deleted rows, one step a tick.
 func (c *Copy) compact(now time.Duration) {
 	const looksPerTarget = 10
-	if !c.Node.hooks.RowsOnlyInMemory || now < c.upkeep.nextCompaction {
+	if now < c.upkeep.nextCompaction {
 		return
 	}
 	// Saves, sweeps, comparisons and verifications go through the rows over many turns of the lock.
-	comparing := slices.ContainsFunc(c.Inbound, func(in *Inbound) bool { return in.Receiver.State() != feed.CaughtUp || in.Receiver.Verifying() })
+	comparing := slices.ContainsFunc(c.Inbound, func(in *Inbound) bool {
+		settled := feed.CaughtUp
+		if !in.Peer.Local() {
+			settled = feed.Streaming // on a full link it never catches up
+		}
+		return in.Receiver.State() < settled || in.Receiver.Verifying()
+	})
 	if c.saves.Load() > 0 || c.upkeep.sweeping || comparing {
 		return
 	}
-	if !c.Partition.Compact() {
+	if !c.Partition.Compact(now) {
 		c.upkeep.nextCompaction = now + c.Options.Target/looksPerTarget
 	}
 }

@@ -18,21 +18,22 @@ func (t *Table) Sparse() bool {
 	return worthwhile && !t.id.Dense() && t.records.retired == nil
 }
 
-// Compact takes one step. Rows change their slots, so the caller must hold none, except under a check of Writes.
+// Compact takes one step. It tells moved of each row that has changed its slot. The caller must hold no other slot, except under a check of Writes.
 // It stops at a damaged row or index, and reports that; see OnDamage.
-func (t *Table) Compact() {
+func (t *Table) Compact(moved func(from, to Slot)) {
 	t.writes++
 	// Free slots are found by their version of zero. Their list would name some that are filled or cut off here.
 	t.records.nextFree = noRecord
 	low, end := t.compactFrom, Slot(t.records.Len())
-	for looked, moved := 0, 0; low < end && looked < compactedSlots && moved < compactedBytes; looked++ {
+	for looked, bytes := 0, 0; low < end && looked < compactedSlots && bytes < compactedBytes; looked++ {
 		switch {
 		case !t.inUse(end - 1):
 			end--
 		case t.inUse(low):
 			low++
 		case t.move(end-1, low):
-			moved += t.records.stride
+			moved(end-1, low)
+			bytes += t.records.stride
 		default:
 			low = end
 		}
