@@ -167,6 +167,8 @@ func (c *Conn) Rate() float64 {
 }
 
 // Receive takes in a frame. After an error, close the connection.
+//
+// The blocks of its messages alias encoded, which must stay as it is until the endpoint has handled them all.
 func (c *Conn) Receive(now time.Duration, encoded []byte) error {
 	var frame wire.Frame
 	if err := c.decodeFrame(encoded, &frame); err != nil {
