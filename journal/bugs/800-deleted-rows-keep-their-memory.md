@@ -14,3 +14,4 @@ We had meant to move only the rows that no feed has pending. But on a full link 
 
 **Tests.** `TestARelayGivesBackTheMemoryOfDeletedRows` was an expected failure. `TestAnOriginNodeGivesBackTheMemoryOfDeletedRows` and `TestRowsThatAreMovedWhilePendingStillArrive` are new.
 The simulation's tables are too small to be compacted. So we ran its tests of faults once with the threshold set to one free slot, and steps of eight.
+Seven such tests moved over 40,000 rows, and no row was lost or wrong. `TestFaultsWhileRegionsShareBlocks` then failed on two seeds, since too few rows went in shared blocks, which is the cost above. It passes with the real threshold.
