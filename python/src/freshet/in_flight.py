@@ -108,7 +108,8 @@ def _versions_of(receipt: Receipt) -> NDArray[np.uint64]:
     try:
         return receipt.wait()
     except CapacityError as refusal:
-        assert refusal.versions is not None
+        if refusal.versions is None:
+            raise
         return refusal.versions
 
 

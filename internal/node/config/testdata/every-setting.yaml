@@ -46,6 +46,7 @@ models:
         format: fp16
         dimension: 4
 origin:
+  capacity: 4TB
   site: training
   egress: 50Mbps
   history: 30m
