@@ -12,3 +12,4 @@ A rollback also syncs whatever it reads under its pin, so the copies that it has
 **What is left.** A node that loses power, and whose seat has gone to another before it returns, may not replay the end of its log. The other two members have that history.
 
 **Tests.** `TestANodeThatHasLeftAGroupKeepsItsHistoryThroughALossOfPower` and `TestANodeThatTakesASnapshotKeepsItsHistoryThroughALossOfPower` fail without the sync, on every seed. `TestWhatARollbackHasReadOutlastsALossOfPower` has the pin.
+The audit's `together` then held on seed 89003, in one run. Its timing differs from run to run, so that shows little.

@@ -26,6 +26,9 @@ const (
 	NoNewRows
 )
 
+// packed says that the values are as package packing has them; see packed.go.
+const packed Flags = 1 << 6
+
 // Provisional has the next write of each row so far take a version, even if its bytes stay. Every new rescue has it.
 const Provisional Flags = 1 << 7
 
