@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/grid"
 	"github.com/larkfeed/freshet/internal/model/placement"
 )
 
@@ -123,4 +124,38 @@ func newRejoiningWorld(t *testing.T, seed uint64, mesh, full bool) *world {
 	}
 	w.run(2*bound, w.train)
 	return w
+}
+
+// Other worlds begin few sessions, and change few layers. Here a connection inside a region breaks several times a second, at any
+// point of a comparison or a replay, beside all the usual faults. A hole is soon overwritten, so each step checks a node's every row.
+func TestFaultsWhileSessionsInARegionKeepBreaking(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := newWorld(t, seed)
+		w.faultChance /= 2
+		if w.chance(0.5) {
+			w.grid = grid.Grid{Step: 0x1p-4}
+		}
+		breaks := pick(w.random, 0.05, 0.15)
+		stir := func() {
+			if w.chance(0.1) {
+				w.publish([]*history{w.rows[len(w.rows)-1-w.random.IntN(2)]}) // a layer
+			}
+			if len(w.connections) > 0 && w.chance(breaks*float64(len(w.regions))) {
+				if c := pick(w.random, w.connections...); c.ends[0].node.Site == c.ends[1].node.Site {
+					w.hangUp(c, w.random.IntN(2), true)
+				}
+			}
+			if n := pick(w.random, w.withRole(replica.Relay, replica.Host)...); n.running() {
+				copies := n.replica.Status(w.clock(n)).Copies
+				for _, h := range w.rows {
+					w.checkHeld(n, h, copies[h.partition].Frontier)
+				}
+			}
+		}
+		w.run(4*time.Second, w.train)
+		w.run(4*bound, w.train, w.maybeFault, stir)
+		w.heal()
+		w.run(target, w.train)
+		w.converge()
+	})
 }
