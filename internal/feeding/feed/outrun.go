@@ -13,7 +13,7 @@ func (p *Partition) stopOutrun(now time.Duration) {
 		s := log.readers[i]
 		waits := s.hasLongBacklog() || s.Comparing() && !s.rejoined
 		if oldest := s.cursor.Unacknowledged; waits && log.SizeFrom(oldest).Memory > limit || p.hasExpired(now, oldest) {
-			s.stopForwarding(now)
+			s.stopForwarding(now, outrunByLog)
 			s.rawUntil = p.Rows.Frontier
 		}
 	}

@@ -13,7 +13,7 @@ const (
 func (s *Sender) yield(now time.Duration, pace *Pace) bool {
 	if pace.Yields && len(s.outbox) == 0 && (s.hasLongBacklog() || s.Filling() || s.FindingGaps()) {
 		if s.forwarding == forwarding {
-			s.stopForwarding(now)
+			s.stopForwarding(now, intakeBehind)
 		}
 		if now-s.workedAt < longestYield {
 			return true

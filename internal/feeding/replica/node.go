@@ -72,6 +72,8 @@ type Node struct {
 	sent      sentRows
 	traffic   Traffic
 	ration    mux.Ration
+	// begun counts the sessions in which the node has sent to its own site.
+	begun [feed.Beginnings]atomic.Int64
 	// canQuarantine says that the driver has called KeepLostRows.
 	canQuarantine atomic.Bool
 	// suspectsLossUntil is a little after some copy last had a sign that the origin has lost its rows.

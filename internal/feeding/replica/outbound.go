@@ -69,6 +69,7 @@ type Outbound struct {
 	movedAt time.Duration
 	// numberedTables has the id behind each table number that the session has sent; see countSent.
 	numberedTables map[uint32]uint64
+	course         course
 	announcing
 	succession
 }
@@ -95,6 +96,7 @@ func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, the
 	out.stream = s.Peer.Attach(c.ID, out)
 	s.Peer.fed.Store(true)
 	out.Sender = out.Feed.Open(now, request)
+	out.noteOpened(now)
 	if out.Region == nil {
 		out.Sender.RepeatMarks() // they cost no budget, and the last connection may have been a slow one
 	}
@@ -166,6 +168,7 @@ func (c *Copy) endNeedless() {
 
 func (out *Outbound) close(keep retention) {
 	c := out.copy
+	out.noteClosed()
 	out.Sender.Close()
 	if out.Region != nil {
 		out.Region.Session, out.Region.keep = nil, keep
@@ -349,6 +352,7 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 		c.Node.sent.add(out.Region.Site, out.Feed.TakeSent())
 		out.countSent(messages[before:])
 	}
+	out.noteCourse(turn.Now)
 	out.noteLateness(turn.Now)
 	out.stream.SetStanding(out.standing(turn))
 	more := sentSome && (!out.Sender.Idle() || out.Sender.Auditing()) || out.Sender.Walking() || out.moreForSibling

@@ -16,6 +16,8 @@ type Status struct {
 	FeedBytes, FeedLimit, BaseBytes int64
 	// Sent counts the rows that the node has sent to each other site.
 	Sent map[string]feed.SentRows
+	// Begun counts the sessions in which it has sent to its own site, by how they began.
+	Begun [feed.Beginnings]int64
 }
 
 // CopyStatus is one partition's copy.
@@ -73,6 +75,9 @@ type PeerStatus struct {
 // Status describes the node.
 func (n *Node) Status(now time.Duration) Status {
 	status := Status{FeedBytes: n.memory.Used(), FeedLimit: n.memory.Limit(), Sent: n.sent.snapshot()}
+	for how := range feed.Beginnings {
+		status.Begun[how] = n.begun[how].Load()
+	}
 	for c := range n.Copies {
 		held := c.Status(now)
 		status.Copies = append(status.Copies, held)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/machine/software"
@@ -28,6 +29,7 @@ var (
 	notReadyMetric   = metric("partitions_not_ready", "Partitions that the node cannot vouch for.")
 	auditsMetric     = metric("audits_total", "Audits of this node's copies that have finished.")
 	rawFeedsMetric   = metric("raw_feeds", "Sessions inside the region that are catching up by raw rows, and do not yet send only forwarded blocks.")
+	begunMetric      = metric("feeds_begun_total", "Sessions in which this node has sent to its own region, by whether the receiver rejoined the log, was filled or was compared.", "how")
 	buildMetric      = metric("build_info", "Always 1. The label has the node's version of Freshet.", "version")
 	mendedMetric     = metric("rows_mended_total", "Rows that had silently diverged, and were put right.")
 
@@ -50,7 +52,7 @@ func (c Collector) Describe(out chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
 		rowsMetric, tombstonesMetric, bytesMetric, basesMetric, ageMetric, partitionsMetric, notReadyMetric,
 		auditsMetric, mendedMetric, backlogRowsMetric, backlogBytesMetric, overdueMetric,
-		feedsMetric, feedsLimitMetric, spilledMetric, importedMetric, rawFeedsMetric, sentMetric, buildMetric,
+		feedsMetric, feedsLimitMetric, spilledMetric, importedMetric, rawFeedsMetric, begunMetric, sentMetric, buildMetric,
 	} {
 		out <- description
 	}
@@ -104,6 +106,9 @@ func (c Collector) Collect(out chan<- prometheus.Metric) {
 	gauge(rawFeedsMetric, rawFeeds)
 	out <- prometheus.MustNewConstMetric(auditsMetric, prometheus.CounterValue, float64(total.Audits))
 	out <- prometheus.MustNewConstMetric(mendedMetric, prometheus.CounterValue, float64(total.Repaired))
+	for how := range feed.Beginnings {
+		out <- prometheus.MustNewConstMetric(begunMetric, prometheus.CounterValue, float64(state.Begun[how]), how.String())
+	}
 	for site, backlog := range backlogs(state.Copies) {
 		gauge(backlogRowsMetric, float64(backlog.BacklogRows), site)
 		gauge(backlogBytesMetric, float64(backlog.BacklogBytes), site)
