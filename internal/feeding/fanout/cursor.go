@@ -44,14 +44,19 @@ func (l *Log[B]) Spare(c *Cursor, needless func(*B) bool) {
 		return needless(&entry.Block) || c.theirs.CoversAny(entry.Names)
 	}
 	for c.Next < l.End() && spared(c.Next) {
-		if c.Unacknowledged == c.Next {
-			c.Unacknowledged++
-		}
-		c.Next++
+		c.Pass()
 	}
 	for c.Unacknowledged < c.Next && spared(c.Unacknowledged) {
 		c.Unacknowledged++
 	}
+}
+
+// Pass moves a cursor past an entry whose rows have been sent in a way that needs no receipt.
+func (c *Cursor) Pass() {
+	if c.Unacknowledged == c.Next {
+		c.Unacknowledged++
+	}
+	c.Next++
 }
 
 // Acknowledge takes the receiver's word that it has so many entries from Began on. It reports false if it was not sent that many.

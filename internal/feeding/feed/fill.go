@@ -18,7 +18,7 @@ import (
 // of key, and the sender keeps nothing for them but its place. A fill has two parts:
 //
 //  1. Images. The receiver says up to which key it has rows of each table. The rest of the table is sent whole, and is not
-//     compared: the receiver had nothing there, it is sent all that there is, and the feed records every later change.
+//     compared: the receiver had nothing there, it is sent all that there is, and every later change follows (tail.go).
 //  2. Rows above the receiver's ceiling, in the keys where it does have rows. Each range of them goes just ahead of its digests,
 //     which then match. No promise rests on this part. Whatever it leaves out, the comparison finds before any frontier moves.
 //
@@ -40,8 +40,6 @@ type fill struct {
 	above  row.Version
 	// changedAbove is the sender's frontier when the session began. No older row can have changed since.
 	changedAbove row.Version
-	// next is the key to go on from, in the table that is being compared.
-	next row.Key
 }
 
 // image is a table's keys from next on. Nothing else would find a row that it skipped, so next is kept twice.
@@ -181,10 +179,10 @@ func (s *Sender) appendImage(now time.Duration, pace Pace, scratch *Scratch, out
 func (s *Sender) appendFill(now time.Duration, pace Pace, scratch *Scratch, out []*wire.Message) []*wire.Message {
 	fill, whole := s.opening.fill, &s.opening.todo[len(s.opening.todo)-1]
 	most := mostFillRows(whole.table, pace)
-	next, more := s.gather(now, whole.table, fill.next, whole.lastFilled, fill.above, scratch, func(key row.Key, scanned int) bool {
+	next, more := s.gather(now, whole.table, whole.nextFilled, whole.lastFilled, fill.above, scratch, func(key row.Key, scanned int) bool {
 		return len(scratch.changes) == most || scanned >= fillScanRows && key.Range(whole.bits).Prefix > whole.next
 	})
-	fill.next, whole.unfilled = next, 0
+	whole.nextFilled, whole.unfilled = next, 0
 	if more {
 		whole.unfilled = whole.end - next.Range(whole.bits).Prefix
 	}
@@ -220,22 +218,27 @@ func (s *Sender) gather(now time.Duration, table *rowset.Table, first, last row.
 			continue
 		}
 		scratch.changes, scratch.slots = append(scratch.changes, coding.Change{Row: r}), append(scratch.slots, slot)
-		if r.Version > s.opening.fill.changedAbove {
+		if r.Version > s.opening.fill.changedAbove && f.backlog.Len() > 0 {
 			f.delivered(now, refOf(table, slot), scope{}.holding(r))
 		}
 	}
 	return 0, false
 }
 
-// appendGathered checks each row only once the block has its checksum, so that no bit can flip in between unnoticed.
 func (s *Sender) appendGathered(table *rowset.Table, scratch *Scratch, out []*wire.Message) []*wire.Message {
+	block := s.encodeGathered(table, scratch)
+	block.TableRows = uint32(table.Len())
+	return append(out, &wire.Message{Body: &wire.Message_Rows{Rows: block}})
+}
+
+// encodeGathered checks each row only once the block has its checksum, so that no bit can flip in between unnoticed.
+func (s *Sender) encodeGathered(table *rowset.Table, scratch *Scratch) *wire.Rows {
 	block := s.encodeUnchecked(table.ID(), scratch)
 	for i, slot := range scratch.slots {
 		s.feed.partition.Rows.CheckLeavingAt(table, slot, &scratch.changes[i].Row)
 	}
-	block.TableRows = uint32(table.Len())
 	s.sent++
-	return append(out, &wire.Message{Body: &wire.Message_Rows{Rows: block}})
+	return block
 }
 
 // expectInOrder readies a table for a block of a fill, whose sender has so many rows in it. That word

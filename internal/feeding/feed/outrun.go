@@ -13,8 +13,10 @@ func (p *Partition) stopOutrun(now time.Duration) {
 		s := log.readers[i]
 		waits := s.hasLongBacklog() || s.Comparing() && !s.rejoined
 		if oldest := s.cursor.Unacknowledged; waits && log.SizeFrom(oldest).Memory > limit || p.hasExpired(now, oldest) {
+			if !s.sendsTail() { // a tail is raw rows already, and says nothing of the room for blocks
+				s.rawUntil = p.Rows.Frontier
+			}
 			s.stopForwarding(now, outrunByLog)
-			s.rawUntil = p.Rows.Frontier
 		}
 	}
 }

@@ -12,7 +12,7 @@ const (
 // One that has a long backlog also stops forwarding, since its bases would be made as each block is taken in.
 func (s *Sender) yield(now time.Duration, pace *Pace) bool {
 	if pace.Yields && len(s.outbox) == 0 && (s.hasLongBacklog() || s.Filling() || s.FindingGaps()) {
-		if s.forwarding == forwarding {
+		if s.forwarding == forwarding && !s.sendsTail() {
 			s.stopForwarding(now, intakeBehind)
 		}
 		if now-s.workedAt < longestYield {

@@ -55,7 +55,10 @@ func (s *Stream) SetStanding(standing Standing) {
 	c := s.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s.standing = standing
+	endsFill := s.standing == Filling && standing != Filling
+	if s.standing = standing; endsFill {
+		c.resumeYielded(c.framedAt)
+	}
 	switch {
 	case standing == Behind && c.favoured == nil:
 		c.favoured = s

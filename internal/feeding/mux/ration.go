@@ -77,7 +77,28 @@ func (r *Ration) admits(now time.Duration, c *Conn, wants bool) bool {
 // mustYield reports whether a stream's next turn for rows must. The connection's lock is held.
 func (s *Stream) mustYield(now time.Duration) bool {
 	c, wants := s.conn, s.standing != Ordinary && s.standing != Forwarding
-	return c.options.Serving && !c.options.Ration.admits(now, c, wants)
+	return c.options.Serving && (s.awaitsOtherFills() || !c.options.Ration.admits(now, c, wants))
+}
+
+// mostFills is how many fills a connection carries at a time. A fill's tail grows with the time that it takes (feed/tail.go),
+// and one that has not begun has none. So fills that take turns end sooner than if they all shared the connection.
+const mostFills = 4
+
+// awaitsOtherFills reports whether the stream is a fill behind so many. The connection's lock is held.
+func (s *Stream) awaitsOtherFills() bool {
+	if s.standing != Filling {
+		return false
+	}
+	ahead := 0
+	for _, other := range s.conn.streams {
+		if other == s || ahead == mostFills {
+			break
+		}
+		if other.standing == Filling {
+			ahead++
+		}
+	}
+	return ahead == mostFills
 }
 
 // ration tells a turn whether to yield. The connection's lock is held.
