@@ -39,6 +39,7 @@ const (
 	logFull      Setback = "the log was full"
 	basesFull    Setback = "its bases had no room"
 	outrunByLog  Setback = "blocks came faster than it took them"
+	tailTooLong  Setback = "its fill's tail outgrew the fill"
 	intakeBehind Setback = "the sender's own intake was behind"
 )
 

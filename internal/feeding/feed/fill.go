@@ -40,6 +40,8 @@ type fill struct {
 	above  row.Version
 	// changedAbove is the sender's frontier when the session began. No older row can have changed since.
 	changedAbove row.Version
+	// lead is how many more bytes the fill has sent than its tail has.
+	lead int
 }
 
 // image is a table's keys from next on. Nothing else would find a row that it skipped, so next is kept twice.
@@ -228,6 +230,7 @@ func (s *Sender) gather(now time.Duration, table *rowset.Table, first, last row.
 func (s *Sender) appendGathered(table *rowset.Table, scratch *Scratch, out []*wire.Message) []*wire.Message {
 	block := s.encodeGathered(table, scratch)
 	block.TableRows = uint32(table.Len())
+	s.opening.fill.lead += len(block.Block)
 	return append(out, &wire.Message{Body: &wire.Message_Rows{Rows: block}})
 }
 

@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
@@ -19,7 +20,9 @@ import (
 // The tail goes ahead of the fill. So the last of the fill is made at the log's end, the receiver then has just what this copy has, and the
 // next block is forwarded as it is. No change is recorded for the session meanwhile, and it needs only the last moments of the log.
 //
-// A connection that is too thin even for the tail falls behind in the log. Its changes then go to the backlog (outrun.go).
+// On a thin connection the tail would come to take all the room, and the fill would never end. So once the tail has
+// had more bytes than the fill, or has fallen far behind in the log (outrun.go), the changes wait in the backlog instead.
+// They merge there, so that costs at most one more copy of the rows.
 //
 // Invariant: while a session sends a tail it has forwarded no block, so none awaits a receipt.
 
@@ -56,7 +59,7 @@ func (u unfilledKeys) has(key row.Key) bool {
 }
 
 // appendTail appends about a turn's worth of the tail.
-func (s *Sender) appendTail(pace Pace, scratch *Scratch, out []*wire.Message) []*wire.Message {
+func (s *Sender) appendTail(now time.Duration, pace Pace, scratch *Scratch, out []*wire.Message) []*wire.Message {
 	const keyBytes = 8 // what it counts to look at a key
 	log := &s.feed.partition.log
 	for bytes := 0; bytes < fillTurns*pace.Bytes && s.hasBlocksToSend(); {
@@ -75,10 +78,14 @@ func (s *Sender) appendTail(pace Pace, scratch *Scratch, out []*wire.Message) []
 		if len(scratch.changes) > 0 {
 			rows := s.encodeGathered(block.table, scratch)
 			out, bytes = append(out, &wire.Message{Body: &wire.Message_Rows{Rows: rows}}), bytes+len(rows.Block)
+			s.opening.fill.lead -= len(rows.Block)
 		}
 		bytes += keyBytes * len(block.keys)
 		s.cursor.Pass()
 		s.spareBlocks()
+	}
+	if s.opening.fill.lead < -ServingBytes {
+		s.stopForwarding(now, tailTooLong)
 	}
 	log.trim()
 	return out
