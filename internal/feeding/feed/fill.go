@@ -236,7 +236,11 @@ func (s *Sender) appendGathered(table *rowset.Table, scratch *Scratch, out []*wi
 
 // encodeGathered checks each row only once the block has its checksum, so that no bit can flip in between unnoticed.
 func (s *Sender) encodeGathered(table *rowset.Table, scratch *Scratch) *wire.Rows {
-	block := s.encodeUnchecked(table.ID(), scratch)
+	// Only a feed inside a site has a fill, so its rows go raw and its tables are named in full.
+	start := len(scratch.lent)
+	scratch.encoder.Compress, scratch.encoder.Recent = false, 0
+	scratch.lent = scratch.encoder.Append(scratch.lent, table.ID(), scratch.changes)
+	block := &wire.Rows{Table: uint64(table.ID()), Block: slices.Clip(scratch.lent[start:])}
 	for i, slot := range scratch.slots {
 		s.feed.partition.Rows.CheckLeavingAt(table, slot, &scratch.changes[i].Row)
 	}

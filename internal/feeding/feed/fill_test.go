@@ -231,6 +231,7 @@ func BenchmarkImage(b *testing.B) {
 		sender, context, scratch := feed.Open(0, request), Context{Decoder: new(coding.Decoder)}, new(Scratch)
 		for !sender.Idle() {
 			began := time.Now()
+			scratch.Reclaim()
 			messages := sender.Next(0, Pace{Bytes: 128 << 10, BytesPerSecond: math.Inf(1), Serving: true}, scratch, nil)
 			made := time.Now()
 			for _, message := range messages {

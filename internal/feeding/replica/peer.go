@@ -231,6 +231,7 @@ func (p *Peer) reportToSend(now time.Duration, bytesPerSecond float64) []byte {
 type endpoint struct{ *Peer }
 
 func (p endpoint) WriteHeader(turn mux.Turn, frame *wire.Frame) {
+	p.scratch.Reclaim()
 	if frame.Ping != 0 {
 		frame.Report = p.reportToSend(turn.Now, turn.BytesPerSecond)
 	}
