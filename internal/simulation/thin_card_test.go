@@ -3,8 +3,6 @@ package simulation
 import (
 	"testing"
 	"time"
-
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // The relay's log could hold more than a bound of blocks. But a round of the raw rows takes about a second.
@@ -13,11 +11,9 @@ func TestAHostThatLosesGroundInTheLogIsSentItsRowsBeforeTheBound(t *testing.T) {
 	rewriteRowsBehindAThinCard(t, 80)
 }
 
-// A round takes about a third of the bound, which is too long once the host has lagged for a target.
+// A round takes about a third of the bound, which would be too long once the host had lagged for a target.
 func TestAHostThatLosesGroundInTheLogHasTimeForALongRound(t *testing.T) {
-	if knownbug.StillFails(t, "east-host-0 refuses") {
-		return
-	}
+	t.Parallel()
 	rewriteRowsBehindAThinCard(t, 160)
 }
 

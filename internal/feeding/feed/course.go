@@ -35,12 +35,13 @@ func (s *Sender) Beginning() Beginning {
 type Setback string
 
 const (
-	blockFailed  Setback = "the receiver could not decode a block"
-	logFull      Setback = "the log was full"
-	basesFull    Setback = "its bases had no room"
-	outrunByLog  Setback = "blocks came faster than it took them"
-	tailTooLong  Setback = "its fill's tail outgrew the fill"
-	intakeBehind Setback = "the sender's own intake was behind"
+	blockFailed    Setback = "the receiver could not decode a block"
+	logFull        Setback = "the log was full"
+	basesFull      Setback = "its bases had no room"
+	outrunByLog    Setback = "blocks came faster than it took them"
+	rowsAreShorter Setback = "it lagged, and its rows were shorter than their blocks"
+	tailTooLong    Setback = "its fill's tail outgrew the fill"
+	intakeBehind   Setback = "the sender's own intake was behind"
 )
 
 // Setbacks returns how often the session has stopped forwarding, and why it last did.

@@ -21,6 +21,40 @@ func (p *Partition) stopOutrun(now time.Duration) {
 	}
 }
 
+// lagsPerTarget is the part of a target by which a receiver must lag before raw rows are weighed against its blocks.
+const lagsPerTarget = 16
+
+// mergeIfShorter follows each receipt. A session that lags begins such a round as soon as that is shorter than the blocks that it lacks,
+// which it is if they change the same rows again and again. If it waited for a block to expire, the round might no longer fit in the bound.
+func (s *Sender) mergeIfShorter(now time.Duration) {
+	p, oldest := s.feed.partition, s.cursor.Unacknowledged
+	if s.forwarding != forwarding || oldest == p.log.End() || now-p.log.At(oldest).Logged < p.planner.Target()/lagsPerTarget {
+		return
+	}
+	if raw, blocks := p.sampleLog(oldest); raw < blocks {
+		s.rawUntil = p.Rows.Frontier
+		s.stopForwarding(now, rowsAreShorter)
+	}
+}
+
+// sampleLog compares the bytes of the rows that the log changes from an entry on, each sent once, with those of its blocks.
+func (p *Partition) sampleLog(first uint64) (raw, blocks int) {
+	const samples = 64
+	entries := p.log.End() - first
+	for i := range uint64(samples) {
+		block := &p.log.At(first + i*entries/samples).Block
+		if len(block.keys) == 0 {
+			continue
+		}
+		blocks += len(InOneForm(block.rows, false).Block)
+		slot, present := block.table.Find(block.keys[int(i)*len(block.keys)/samples])
+		if present && block.table.Row(slot).Version <= block.ceiling[0] { // this is the row's last change
+			raw += len(block.keys) * (keyAndVersionBytes + block.table.ID().Width())
+		}
+	}
+	return raw, blocks
+}
+
 // Outrun reports whether the session is in such a round.
 func (s *Sender) Outrun() bool {
 	return s.rawUntil > 0 && (s.Comparing() || s.feed.Frontier() < s.rawUntil)

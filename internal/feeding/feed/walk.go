@@ -159,5 +159,5 @@ func (w *walks) continueSweeping(left *backlog.Work) {
 // Walking reports whether the next call of Next will take a step of a walk. It should then be called again soon, even if it has nothing to send.
 func (s *Sender) Walking() bool {
 	f := s.feed
-	return f.walks.guessing() || f.walks.sweeping.Running() || f.order.queuing.Running()
+	return f.walks.guessing() || f.walks.sweeping.Running() || f.order.queuing.Running() || s.unrecorded.any()
 }

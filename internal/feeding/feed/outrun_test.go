@@ -1,0 +1,63 @@
+package feed
+
+import (
+	"testing"
+	"time"
+)
+
+// lagBy has the relay log so many changes of every row, of which the host is sent one turn's worth after a while.
+func (r *pairedRegion) lagBy(changes int, while time.Duration) {
+	for range changes {
+		r.publish()
+	}
+	r.now += while
+	r.host.turn()
+}
+
+func TestAHostThatLagsByMoreBlocksThanItsRowsTakeIsSentTheRows(t *testing.T) {
+	for _, changes := range []int{4, 60} { // the second is recorded in steps
+		r := newPairedRegion(t)
+		r.lagBy(changes, r.relay.planner.Target()/8)
+		if inSteps := r.host.sender.unrecorded.any(); inSteps != (changes == 60) || r.host.sender.Idle() {
+			t.Fatalf("after %d changes, the log is recorded in steps: %v", changes, inSteps)
+		}
+		r.host.drain()
+		if sent, once := r.host.raw+r.host.forwarded, deltaRows*(deltaTable.Width()+keyAndVersionBytes); sent > once*11/10 {
+			t.Errorf("after %d changes %d bytes were sent, and the rows take %d", changes, sent, once)
+		}
+		r.host.settle()
+		r.publish()
+		r.host.expectOnlyForwarded()
+	}
+}
+
+func TestAHostKeepsToTheLogWhileItsBlocksAreShorterOrItsLagIsBrief(t *testing.T) {
+	r := newPairedRegion(t)
+	r.lagBy(1, r.relay.planner.Target()/8)
+	r.host.expectOnlyForwarded()
+	r.lagBy(4, r.relay.planner.Target()/32)
+	r.host.expectOnlyForwarded()
+}
+
+func TestASessionFallsOffIfTheLogLosesWhatItHasYetToRecord(t *testing.T) {
+	r := newPairedRegion(t)
+	r.there.close()
+	r.lagBy(60, r.relay.planner.Target()/8)
+	r.relay.expireLog(r.now + 2*keepFor)
+	if r.host.turn(); !r.host.sender.FellOff() {
+		t.Error("the session goes on")
+	}
+}
+
+// The rows of the first blocks are in the backlog by then, and those of the last ones are not.
+func TestNoFrontierPassesBlocksThatAreStillToBeRecorded(t *testing.T) {
+	r := newPairedRegion(t)
+	r.lagBy(60, r.relay.planner.Target()/8)
+	promised := r.host.to.Rows.Frontier
+	for ticket := range r.host.sender.feed.backlog.From(0) {
+		r.host.sender.feed.remove(ticket) // as if a comparison had found that the receiver has them
+	}
+	if progress := r.host.sender.Progress(0, true); progress.From+progress.Advance > uint64(promised) {
+		t.Errorf("a receiver at %d is promised %d", promised, progress.From+progress.Advance)
+	}
+}

@@ -1,0 +1,91 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
+)
+
+// A session that stops forwarding has its feed record the rows of every block that the receiver has not acknowledged.
+// That holds the partition's lock, so a long stretch of the log is recorded in steps.
+//
+// Invariant: until the last step the session sends only Progress, and promises no more than the stretch's floor.
+
+// unrecorded is the entries from next up to end, whose rows the receiver may lack and the backlog does not name yet.
+type unrecorded struct {
+	next, end uint64
+	floor     frontier.Floor
+}
+
+func (u *unrecorded) any() bool { return u.next != u.end }
+
+// stopForwarding goes over to raw rows. If the receiver lacks much of the log, and merging those rows
+// is not known to pay, the session falls off instead: recording them costs more than a new session does.
+func (s *Sender) stopForwarding(now time.Duration, why Setback) {
+	s.setbacks, s.lastSetback = s.setbacks+1, why
+	p := s.feed.partition
+	log, first := &p.log, s.cursor.Unacknowledged
+	s.leaveJointAudit()
+	if log.keeps && why != rowsAreShorter && log.SizeFrom(first).Memory > p.mostRecordedAtOnce() {
+		s.fallOff()
+		return
+	}
+	s.returnBases(now)
+	if now-s.cursor.beganAt > s.backoff {
+		s.backoff = max(s.backoff/2, shortestBackoff)
+	} else {
+		s.backoff = min(max(2*s.backoff, shortestBackoff), longestBackoff)
+	}
+	s.unrecorded = unrecorded{next: first, end: log.End(), floor: frontier.NewFloor(s.frontier())}
+	s.forwarding, s.retryAt = catchingUp, now+s.backoff
+	s.recordSome(now)
+	log.removeReader(s)
+}
+
+func (p *Partition) mostRecordedAtOnce() int64 { return p.tailLimit() + maxBlockBytes }
+
+// recordSome takes one step. A log that keeps nothing for sessions that are away is short, and is recorded in one.
+func (s *Sender) recordSome(now time.Duration) {
+	p, u := s.feed.partition, &s.unrecorded
+	left := p.mostRecordedAtOnce()
+	for ; u.any() && (left > 0 || !p.log.keeps); u.next++ {
+		if u.next < p.log.First() || !p.log.At(u.next).Block.hasItsKeys() {
+			s.fallOff()
+			return
+		}
+		entry := p.log.At(u.next)
+		if !s.isNeedless(&entry.Block) {
+			s.feed.recordBlock(now, &entry.Block, entry.Floor.Version())
+		}
+		left -= entry.Block.size().Memory
+	}
+}
+
+// fallOff ends the forwarding of a session that has no way left to send all that its receiver lacks.
+func (s *Sender) fallOff() {
+	s.forwarding, s.unrecorded = fellOff, unrecorded{}
+	s.dropBases()
+	s.feed.partition.log.removeReader(s)
+}
+
+// recordBlock believes that the receiver lacks a block's rows.
+func (f *Feed) recordBlock(now time.Duration, block *loggedBlock, floor row.Version) {
+	floor = max(floor, f.openingFrontier.Version())
+	for _, key := range block.keys {
+		f.recordMissed(now, block.table, key, floor)
+	}
+}
+
+// recordMissed believes that the receiver lacks a row's changes above a floor.
+func (f *Feed) recordMissed(now time.Duration, table *rowset.Table, key row.Key, floor row.Version) {
+	slot, present := table.Find(key)
+	if !present {
+		return // its tombstone was dropped, so the session is BelowHorizon
+	}
+	ref := refOf(table, slot)
+	if entry, pending := f.backlog.Get(ref); !pending || entry.Floor > floor {
+		f.believe(now, ref, holding{}, floor)
+	}
+}
