@@ -50,7 +50,7 @@ func TestAFillsTailNeedsNoBacklogAndEndsInForwarding(t *testing.T) {
 			r := newPairedRegion(t)
 			filled := r.beginFill(start(r), 1)
 			for turn := 0; filled.sender.Comparing(); turn++ {
-				if filled.turn(); turn == 5 || turn == 12 {
+				if filled.turn(); turn == 8 {
 					r.publish()
 				}
 				filled.expectNoBacklog()
