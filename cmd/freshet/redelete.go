@@ -13,14 +13,14 @@ type redeleteCommand struct {
 	Folder modelPath `arg:"" help:"A folder that a salvage made."`
 	Table  []string  `placeholder:"NAME" help:"Only this table."`
 	doubtfulFlag
-	Unknown string `enum:"ask,keep,delete" default:"ask" help:"What to do with rows that the salvage merely lacks, and that the origin may have added itself. Ask keeps them, and fails. Delete also deletes what a trainer has added since, unless you give --doubtful rebase."`
+	Unknown string `enum:"ask,keep,delete" default:"ask" help:"What to do with a row that the origin has and the salvage lacks, which may be a lost delete or a new row. 'delete' also deletes rows that a trainer has added since, unless you give --doubtful rebase. 'ask' keeps them, and fails."`
 	// DryRun shows how many rows would go before any does. It is off by default because it deletes nothing. Turn it on if a
 	// folder may have been tampered with. Nothing was measured. See journal/bugs/lost-delete-is-not-made-again.md.
 	DryRun bool `help:"Count the rows, and delete nothing."`
 }
 
 func (*redeleteCommand) Help() string {
-	return "Run this after importing a salvage, which deletes nothing, and with the same --doubtful. Unasked, it deletes a row only if the salvaged copies " +
+	return "Run this after importing a salvage, which deletes nothing, and with the same --doubtful. Without --doubtful, it deletes a row only if the salvaged copies " +
 		"knew it to be deleted, and nobody has used the origin since it lost that delete. After an interruption, run it again."
 }
 
