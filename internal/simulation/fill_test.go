@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
@@ -19,12 +20,23 @@ func TestAnEmptyHostIsSentEachRowOnce(t *testing.T) {
 			}
 		}
 		w.localRowBytes = 0
+		fillsBefore := w.fillsInEast()
 		w.wipe("east-host-0")
 		w.converge()
+		if fills := w.fillsInEast() - fillsBefore; fills != partitions {
+			w.fatalf("the relays count %d fills", fills)
+		}
 		if dense := w.denseBytes(); w.localRowBytes > (model+dense)*5/4 {
 			w.fatalf("%d bytes of rows were sent, for a model of %d", w.localRowBytes, model+dense)
 		}
 	})
+}
+
+func (w *world) fillsInEast() (fills int64) {
+	for _, relay := range []*node{w.named("east-relay-0"), w.named("east-relay-1")} {
+		fills += relay.replica.Status(w.clock(relay)).Begun[feed.Filled]
+	}
+	return fills
 }
 
 func (w *world) denseBytes() (bytes int) {

@@ -1,6 +1,6 @@
 # A host that cannot keep up with the blocks lags to the end of its relay's log
 
-**Fixed in part.** Found by a model that tested the rule of the relays' log. It is an outage, and no row was wrong.
+**Fixed.** Found by a model that tested the rule of the relays' log. It is an outage, and no row was wrong.
 
 **How it showed.** 8,192 of 600,000 exact rows took nearly all of 20,000 writes a second, under a target of 20 s and a bound of 30 s. A host's card was then limited for over a minute. Each figure is one run, on busy cores.
 
@@ -13,10 +13,15 @@
 
 **Cause.** A block that a session needed was kept until the log was full. That was 8 MB, and is now up to twice the partition's rows, which can be many bounds of blocks. Only then did the host get raw rows, which merge while they wait.
 
-**Fix.** No block outlives a minute, or the target if that is shorter, whether or not a session needs it. A session that needs such a block sends a round of raw rows, or ends so that the next one compares.
+**First fix.** No block outlives a minute, or the target if that is shorter, whether or not a session needs it. A session that needs such a block sends a round of raw rows, or ends so that the next one compares.
 
-**What is left.** The host lags by that much before its first round. With the default target of ten minutes that is far from the bound. With a target of a minute or less, only the time between target and bound is left for the round.
-An expiry of an eighth of the target passes the second test below. But a host that had paused for longer than that would be compared. The relay would have to tell a host that is losing ground from one that is gaining, also across sessions, and that was not built.
+**That was not enough.** The host lagged by that much before its first round. With a target of a minute or less, only the time between target and bound was left for the round.
+We thought that the relay would have to tell a host that is losing ground from one that is gaining, also across sessions.
 
-**Tests.** `TestAHostThatLosesGroundInTheLogIsSentItsRowsBeforeTheBound` failed first. At its small size it fails before the log too, since the least log was 1 MB.
-`TestAHostThatLosesGroundInTheLogHasTimeForALongRound` is expected to fail.
+**Fix.** It need not. A round helps only if the rows, each sent once, are shorter than the blocks that change them, and then it helps a host that is gaining too. So at each receipt of a host that lags by a sixteenth of the target,
+the relay [samples](../../internal/feeding/feed/outrun.go) 64 rows of those blocks, and counts how many are a row's last change. It sends whichever is shorter.
+A backlog could take over only 8 MB of the log at once, so a longer stretch is now [recorded in steps](../../internal/feeding/feed/setback.go).
+
+With the default target nothing changes for a lag of under 37 s. A card that carries neither the blocks nor a round in time still makes its host refuse, as it must.
+
+**Tests.** `TestAHostThatLosesGroundInTheLogHasTimeForALongRound` was the expected failure. `feed/outrun_test.go` has the choice and the steps.

@@ -482,7 +482,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 880: [A relay replayed its log past its memory limit](880-replay-past-the-memory-limit.md)
 - 881: [A full host kept a retired release](881-full-copy-hears-of-no-drop.md)
 - 882: [A Ranker refuses a mask that a function has cached](882-cached-mask-is-refused.md) (fixed in part)
-- 890: [A host that cannot keep up with the blocks lags to the end of its relay's log](890-slow-host-lags-in-the-log.md) (fixed in part)
+- 890: [A host that cannot keep up with the blocks lags to the end of its relay's log](890-slow-host-lags-in-the-log.md)
 - 910: [Two futures of a relay gave different blocks the same name](910-two-futures-of-a-relay.md)
 - 911: [A node did not sync the history of a group that it had left](911-history-of-a-group-that-was-left.md)
 - 912: [A host served past the bound after a freeze, though NTP had set the clocks right](912-clocks-set-right-after-a-freeze.md)
