@@ -1,7 +1,11 @@
 package feed
 
 import (
+	"iter"
+	"slices"
+
 	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 	"github.com/larkfeed/freshet/internal/storage/store"
 )
@@ -9,7 +13,8 @@ import (
 // Between sites no row crosses until the opening comparison is over, and that reads every row at both ends. In order of key
 // each read misses the cache, and each few thousand rows cost a round trip. So a large table is first surveyed: both ends
 // go through it side by side in the order of its memory, and add each row to the sum of its range. The comparison then asks about
-// those sums, hundreds at a time, and reads again only the ranges that differ.
+// those sums, hundreds at a time, and reads again only the ranges that differ. While few rows are above the receiver's
+// frontier, as after a relay's death, the survey keeps their keys, and only they are read again.
 //
 // A surveyed sum is as good as a fresh one, because neither end's subject changes meanwhile. The sender sends no rows, so its
 // belief stands, and a receiver ends the session if another writes. Whatever else disturbs a survey only makes ranges differ.
@@ -21,6 +26,8 @@ const (
 	mostSurveyBits = 20
 	// A range of over crowdedRangeRows is read again, and narrowed if need be. Its listing could otherwise hold the lock for long.
 	crowdedRangeRows = 2 * firstRangeRows
+	// mostKeptKeys limits those keys to about 16 MB.
+	mostKeptKeys = 1 << 18
 	// These replace the usual limits on a question and on those under way, while most answers need no rows to be read.
 	surveyedRanges, mostSurveyedUnanswered = 128, 2 * maxUnanswered
 )
@@ -32,13 +39,20 @@ type survey struct {
 	bits  int
 	sums  []uint64
 	rows  []uint32 // in each range
+	// covered has the keys of the rows that are in each range's sum, and kept counts them. It is nil if they are too many.
+	covered map[uint64][]row.Key
+	kept    int
 	// done counts the parts that have been added, and next is the slot at which the last of them ended.
 	done, parts uint32
 	next        store.Slot
 }
 
 func newSurvey(table *rowset.Table, within scope, bits int, parts uint32) *survey {
-	return &survey{table: table, scope: within, bits: bits, sums: make([]uint64, 1<<bits), rows: make([]uint32, 1<<bits), parts: parts}
+	s := &survey{table: table, scope: within, bits: bits, sums: make([]uint64, 1<<bits), rows: make([]uint32, 1<<bits), parts: parts}
+	if !within.all {
+		s.covered = map[uint64][]row.Key{}
+	}
+	return s
 }
 
 // addPart adds the next part. held returns what the receiver holds of the row in a slot.
@@ -51,9 +65,53 @@ func (s *survey) addPart(held func(store.Slot) holding) {
 		s.rows[prefix]++
 		if s.scope.covers(h) {
 			s.sums[prefix] += h.digest()
+			s.keep(prefix, h.key)
 		}
 	}
 	s.next = end
+}
+
+func (s *survey) keep(prefix uint64, key row.Key) {
+	if s.kept++; s.kept > mostKeptKeys {
+		s.covered = nil
+	}
+	if s.covered != nil {
+		s.covered[prefix] = append(s.covered[prefix], key)
+	}
+}
+
+// scan yields, in order of key, at least those rows of a range that the scope covers or that the other end has listed. The survey may be nil.
+//
+// It trusts its kept keys only if their rows still make the range's sum, and if every listed row is found.
+// Otherwise it goes through the whole range, which would come upon any damage.
+func (s *survey) scan(table *rowset.Table, within scope, keys row.Range, listed []holding, held func(store.Slot) holding) iter.Seq[store.Slot] {
+	if !s.answers(table, within, keys.Bits) || s.covered == nil {
+		return table.Scan(keys.Keys())
+	}
+	wanted := slices.Clone(s.covered[keys.Prefix])
+	for _, theirs := range listed {
+		if theirs.key.Range(keys.Bits) != keys {
+			break
+		}
+		wanted = append(wanted, theirs.key)
+	}
+	slices.Sort(wanted)
+	var slots []store.Slot
+	var sum uint64
+	for _, key := range slices.Compact(wanted) {
+		slot, present := table.Find(key)
+		if !present {
+			return table.Scan(keys.Keys())
+		}
+		if h := held(slot); within.covers(h) {
+			sum += h.digest()
+		}
+		slots = append(slots, slot)
+	}
+	if sum != s.sums[keys.Prefix] {
+		return table.Scan(keys.Keys())
+	}
+	return slices.Values(slots)
 }
 
 // answers reports whether the survey has the sums of a table's ranges of some width. It may be nil.
@@ -97,9 +155,7 @@ func (s *Sender) continueSurvey() *wire.Message {
 	part := &wire.Survey{
 		Table: uint64(table.ID()), Bits: uint32(whole.bits), Scope: c.scope.message(), Part: c.survey.done, Parts: c.survey.parts,
 	}
-	c.survey.addPart(func(slot store.Slot) holding {
-		return c.belief(f, refOf(table, slot), f.partition.Rows.Read(table, slot))
-	})
+	c.survey.addPart(c.beliefsOf(f, table))
 	return &wire.Message{Body: &wire.Message_Survey{Survey: part}}
 }
 
@@ -119,6 +175,6 @@ func (r *Receiver) applySurvey(part *wire.Survey) error {
 		r.survey = nil
 		return nil
 	}
-	s.addPart(func(slot store.Slot) holding { return s.scope.holding(r.partition.Rows.Read(table, slot)) })
+	s.addPart(s.scope.holdingsOf(r.partition.Rows, table))
 	return nil
 }

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/larkfeed/freshet/internal/feeding/coding"
@@ -87,4 +88,42 @@ func TestAReceiverThatMissesAPartOfASurveyAnswersFromItsRows(t *testing.T) {
 	if _, differed := p.reopen(func(message *wire.Message) bool { return message.GetSurvey().GetPart() == 1 }); differed == 0 || differed > 2 {
 		t.Errorf("%d ranges differed", differed)
 	}
+}
+
+func TestASurveyReadsAgainOnlyTheRowsThatItKeptUnlessItHasLostOne(t *testing.T) {
+	p := surveyedPair(t)
+	p.loseInFlight(1, 2)
+	table, within, key := p.from.Rows.Table(deltaTable), scope{above: 1}, deltaTable.Key(0)
+	s, held := newSurvey(table, within, 1, 1), within.holdingsOf(p.from.Rows, table)
+	s.addPart(held)
+	keys := key.Range(1)
+	reads := func(listed ...holding) int { return len(slices.Collect(s.scan(table, within, keys, listed, held))) }
+	if kept := reads(); kept != 1 {
+		t.Errorf("%d rows are read again", kept)
+	}
+	if all := reads(holding{key: key ^ 1, version: 3}); all != int(s.rows[keys.Prefix]) {
+		t.Errorf("%d rows are read, though one that is listed was not found", all)
+	}
+	other := uint64(1)
+	for deltaTable.Key(other).Range(1) != keys {
+		other++
+	}
+	s.covered[keys.Prefix][0] = deltaTable.Key(other)
+	if all := reads(); all != int(s.rows[keys.Prefix]) {
+		t.Errorf("%d rows are read, though a kept key is wrong", all)
+	}
+}
+
+func TestASurveyFindsARowInWhichTheReceiverIsAhead(t *testing.T) {
+	p := surveyedPair(t)
+	p.loseInFlight(3, 2)
+	ahead := row.Row{Key: deltaTable.Key(7), Version: 3, Value: make([]byte, deltaTable.Width())}
+	p.to.Merge(p.to.Rows.Table(deltaTable), ahead, Arrival{})
+	p.from.Merge(p.from.Rows.Table(deltaTable), ahead, Arrival{})
+	p.reopen(func(message *wire.Message) bool {
+		if message.GetRows().GetUpperSum() != 0 {
+			t.Error("a row was coded against a base that the receiver has replaced")
+		}
+		return false
+	})
 }
