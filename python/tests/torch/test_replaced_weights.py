@@ -536,7 +536,6 @@ def test_a_cache_that_the_first_call_after_a_refresh_does_not_read_raises(reader
             assert torch.equal(ranker(X, True), trained(X) * trained(X))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a trace sees only tensors")
 def test_a_cache_outside_the_model_that_is_no_tensor_raises(reader, publish):
     kept = []
 
@@ -714,7 +713,6 @@ def test_a_call_may_read_a_mask_that_a_running_call_has_just_made(reader, publis
         maker.result()
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="nothing shows what an untraced call has made a tensor from")
 def test_a_mask_in_a_variable_whose_length_comes_from_the_values_of_an_input_is_served(reader, publish):
     def score(model, length):
         return in_a_dict(X[0, :length]) @ model.layer(X[0, :length])
@@ -724,6 +722,22 @@ def test_a_mask_in_a_variable_whose_length_comes_from_the_values_of_an_input_is_
     ranker = ranker_of(reader, Scoring())
     with torch.no_grad():
         for length in torch.tensor([5, 4]):
+            ranker(score, length)
+        trained = publish(Scoring())
+        ranker.refresh()
+        assert torch.equal(ranker(score, torch.tensor(4)), trained(score, 4))
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="nothing shows what an untraced call has made a tensor from")
+def test_a_mask_that_only_an_untraced_call_has_made_is_served(reader, publish):
+    def score(model, length):
+        return in_a_dict(X[0, :length]) @ model.layer(X[0, :length]) if length else None
+
+    MASKS.clear()
+    publish(Scoring())
+    ranker = ranker_of(reader, Scoring())
+    with torch.no_grad():
+        for length in torch.tensor([0, 4]):
             ranker(score, length)
         trained = publish(Scoring())
         ranker.refresh()
