@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"context"
-	"log/slog"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/feed"
@@ -36,24 +34,24 @@ func (out *Outbound) noteCourse(now time.Duration) {
 		return
 	}
 	out.course.caughtUp = true
-	level := slog.LevelDebug
+	log := out.copy.Log.Debug
 	if now-out.course.openedAt >= notableCatchUp {
-		level = slog.LevelInfo
+		log = out.copy.Log.Info
 	}
-	out.logCourse(level, "a receiver has caught up", "took", (now - out.course.openedAt).Round(time.Millisecond))
+	out.logCourse(log, "a receiver has caught up", "took", (now - out.course.openedAt).Round(time.Millisecond))
 }
 
 // noteClosed precedes the closing of the session.
 func (out *Outbound) noteClosed() {
 	switch {
 	case out.Sender.FellOff():
-		out.logCourse(slog.LevelInfo, "a receiver has lost its place in the log, and will be compared")
+		out.logCourse(out.copy.Log.Info, "a receiver has lost its place in the log, and will be compared")
 	case out.Peer.Local():
-		out.logCourse(slog.LevelDebug, "a feed has ended", "state", out.Sender.State())
+		out.logCourse(out.copy.Log.Debug, "a feed has ended", "state", out.Sender.State())
 	}
 }
 
-func (out *Outbound) logCourse(level slog.Level, message string, more ...any) {
+func (out *Outbound) logCourse(log func(string, ...any), message string, more ...any) {
 	details := []any{"to", out.Peer.Remote.Name, "began", out.Sender.Beginning()}
 	if out.Sender.Beginning() == feed.Rejoined {
 		details = append(details, "rows_behind", out.course.behindRows)
@@ -61,5 +59,5 @@ func (out *Outbound) logCourse(level slog.Level, message string, more ...any) {
 	if count, last := out.Sender.Setbacks(); count > 0 {
 		details = append(details, "setbacks", count, "last_setback", last)
 	}
-	out.copy.Log.Log(context.Background(), level, message, append(details, more...)...)
+	log(message, append(details, more...)...)
 }
