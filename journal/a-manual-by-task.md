@@ -27,14 +27,14 @@ The known issues have their own page. The README names each that loses data, giv
 
 ## What a walk through the new pages showed
 
-We followed the guide on one machine, and then took both kinds of backup, restored the origin from its folders, added an origin node and a relay, drained a node, switched a release, and rebuilt an empty origin from a salvage.
+We followed the guide on one machine, and then took both kinds of backup, restored the origin from its folders, added an origin node and a relay, drained a node, switched a release, and rebuilt an empty origin from a salvage. A second cluster had a region added, its authority and a node replaced, a cold start resumed, a rollback and a drop.
 
 - Our first backup step used `export --at 1m`, which fails in a cluster's first minute and just after a recovery. The plain export is now the step.
 - Just after `init`, status has four warnings for some seconds, and just after an import `get` is refused. The guide now says so.
 - We had moved "restart the regions on empty folders" ahead of the import into a new cluster. Their hosts would then have answered "not found" until the import began, so the old order is back.
 - The warning about `set-aside-N` said "add to the name of each". It now says to rename the folder and salvage it.
 
-The Kubernetes steps, the systemd steps and the replacement of a certificate authority were not walked through.
+The steps for Kubernetes, systemd, upgrades, `ttl` and a change of shards were not walked through. Nor were the PyTorch pages.
 
 ## One word, one meaning
 
