@@ -34,6 +34,8 @@ type workers struct {
 	lines   map[partition.CopyID]*line
 	decoder coding.Decoder // the reader's
 	running sync.WaitGroup
+	// frame is the one whose messages are being dispatched, or nil if its memory is never used again.
+	frame *frameBuffer
 
 	// shared says that messages go to the workers. It is chosen again at the end of each window.
 	shared      bool
@@ -58,6 +60,8 @@ type line struct {
 type job struct {
 	line   *line
 	handle func(*coding.Decoder)
+	// frame has been retained for the job.
+	frame *frameBuffer
 }
 
 // workersForCores returns how many workers a connection may have on this machine.
@@ -69,6 +73,14 @@ func newWorkers(count int) *workers {
 		w.all = append(w.all, new(worker))
 	}
 	return w
+}
+
+// lendingFrames wraps the function that dispatches a frame's messages, so that the frame stays valid until all have been handled.
+func (w *workers) lendingFrames(deliver func(frame []byte) error) func(*frameBuffer) error {
+	return func(frame *frameBuffer) error {
+		w.frame = frame
+		return deliver(frame.bytes)
+	}
 }
 
 // Dispatch is part of [replica.Dispatcher].
@@ -97,7 +109,8 @@ func (w *workers) Dispatch(id partition.CopyID, handle func(*coding.Decoder)) {
 	}
 	own.pending.Add(1)
 	chosen.pending.Add(1)
-	chosen.queue <- job{own, handle}
+	w.frame.retain()
+	chosen.queue <- job{own, handle, w.frame}
 }
 
 func (w *workers) serve(self *worker) {
@@ -105,6 +118,7 @@ func (w *workers) serve(self *worker) {
 	for next := range self.queue {
 		began := clock.Now()
 		next.handle(&decoder)
+		next.frame.release()
 		took := int64(clock.Now() - began)
 		w.worked.Add(took)
 		w.untaken.Add(took)
