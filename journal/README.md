@@ -28,6 +28,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A starting configuration](a-starting-configuration.md)
 - [Names, silent addresses and firewalls](names-and-networks.md)
 - [A node stops before its memory does](a-node-stops-before-its-memory.md)
+- [The origin's capacity](the-origins-capacity.md)
 - [Running on Kubernetes](running-on-kubernetes.md)
 - [A set for each node](a-set-for-each-node.md)
 - [Warning before the bound, and of a dead rank](warning-before-the-bound.md)
@@ -202,6 +203,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The benchmarks](runs-of-the-benchmarks.md)
 - [The cost of a row and of a mirrored step, old beside new](runs-of-cost.md)
 - [Images, and fills that resume](images-and-fills-that-resume.md)
+- [A fill's tail, and where a shard's recoveries spent their time](a-fills-tail.md)
 - [Surveying a table in the order of its memory](surveying-by-slot.md)
 - [A benchmark in the shape of one shard](the-shard-benchmark.md), with the figures that later work is measured against
 - [The same TLS and shards for Redis and Valkey](a-fair-peer.md)

@@ -18,6 +18,7 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -56,6 +57,9 @@ type Options struct {
 	Name     string
 	Security port.Security
 	Log      *slog.Logger
+
+	// wallError is added to the wall clock, so that a test can step it.
+	wallError func() time.Duration
 }
 
 type host struct {
@@ -190,7 +194,7 @@ func (h *host) open(cluster *freshetv1.DescribeResponse) (*regional.Node, error)
 				Groups:     groups,
 				Target:     cluster.Target.AsDuration(),
 				Bound:      cluster.Bound.AsDuration(),
-				Wall:       clock.Wall,
+				Wall:       h.readWall,
 				Log:        h.options.Log,
 			},
 			Relays: func(p partition.ID) []string { return holders[p].Names() },
@@ -235,4 +239,11 @@ func (h *host) Describe(_ context.Context, request *freshetv1.DescribeRequest) (
 	node.Cluster.Describe(description)
 	h.lookups.DescribeAsHost(description, h.address)
 	return description, nil
+}
+
+func (h *host) readWall() time.Duration {
+	if h.options.wallError == nil {
+		return clock.Wall()
+	}
+	return clock.Wall() + h.options.wallError()
 }

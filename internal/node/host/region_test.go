@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -63,6 +64,8 @@ type region struct {
 	version row.Version
 	// unmarked is the partitions for which the origin makes no more marks.
 	unmarked [partitions]bool
+	// originAhead is how far the origin's wall clock has been stepped.
+	originAhead atomic.Int64
 }
 
 func newRegion(t testing.TB) *region {
@@ -119,7 +122,7 @@ func (r *region) startOrigin(listener *port.Port) {
 	self := replica.Identity{Cluster: cluster.Fingerprint(), Name: "o1", Site: "training", Role: replica.Origin, Incarnation: 1}
 	r.origin = exporter.New(exporter.Options{Options: replica.Options{
 		Self: self, Partitions: partitions, Target: cluster.Staleness.Target, Bound: cluster.Staleness.Bound,
-		Log: r.log("o1"),
+		Log: r.log("o1"), Wall: func() time.Duration { return clock.Wall() + time.Duration(r.originAhead.Load()) },
 	}, Regions: cluster.RegionNames()})
 	r.Cleanup(r.origin.Close)
 	r.origin.Learn(cluster.Catalog())
