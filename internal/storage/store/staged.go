@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/prefetch"
 )
 
 // Staged is a batch of rows that are made ready for a table of fixed width without touching it. Each is built in place
@@ -91,6 +92,10 @@ func (t *Table) Overwrite(likely []Slot, from *Staged, first int, covered, ceili
 		return first
 	}
 	for end = first; end < len(likely) && likely[end] != NoSlot && from.live[end] && t.isLive(likely[end]); end++ {
+		// The rows of a long block have left the nearest caches since they were decoded.
+		if later := end + rowsAhead; later < len(likely) && likely[later] != NoSlot {
+			prefetch.Bytes(t.records.record(uint32(likely[later])))
+		}
 		record, staged := t.records.record(uint32(likely[end])), from.record(end)
 		version, held, sum := versionOf(staged), max(versionOf(record), t.restamped), record[len(staged):]
 		if keyOf(record) != keyOf(staged) || version <= max(covered, held) || held > ceiling ||
