@@ -89,7 +89,9 @@ On four cores, with smaller shapes:
 
 We did not measure the joint audit against the old one, nor the log without the planes.
 
-## What is next
+## What was next
+
+[A later entry](a-fills-tail.md) has the answers, and the tail.
 
 1. **Find out why 12 hosts took 24.8 s.** Their CPU accounts for about 8. We do not know whether they rejoined: no metric or log line says so yet. A lead: the log's limit went by an account that is settled every 12 s,
    and the pause began 5 s after the load. Commit `a64973d1`, which is not in the main line yet, goes by the present size. In one small run it took the sessions that compared from 89 to 76.

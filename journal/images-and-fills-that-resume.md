@@ -19,6 +19,8 @@ An image is ordinary blocks of raw rows. A format of its own, by slot, would sav
 
 ## The tail
 
+[It has since been built](a-fills-tail.md), with the backlog as its fallback.
+
 The plan was to apply the log's tail beside the image, skipping the rows that have not come yet. Exact rows keep the link's code, in which no row can be skipped, and a card may be thinner than the blocks. So something must merge rows anyway, and the backlog stays.
 The changes behind the image wait there, once for each row, and do not depend on the log: `TestAFillEndsThoughItLastsFiveTimesTheSpanOfTheLog`.
 

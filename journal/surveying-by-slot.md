@@ -27,3 +27,6 @@ And an empty receiver lists every range, so many ranges are asked about at once 
 
 We had expected few ranges to differ. But some thousands of rows are in flight, so at this size about half of the 8,192 ranges do, and both ends read those again. That part should not grow with the table.
 To remove it, a survey could keep the rows above the frontier while they are few, and list and reconcile from those. That was not built.
+
+At the full 13 million rows it was the larger part: the origin spent 0.8 s on the survey and 1.1 s on the ranges that differed, and the hosts had caught up after 3.6 s. So it has been built.
+Both ends keep the keys of up to 262,144 such rows. They trust them only if those rows still make the range's sum, and otherwise read the range, so a flipped key hides nothing. [The figures](a-fills-tail.md#what-each-change-gained).
