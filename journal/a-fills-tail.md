@@ -30,6 +30,8 @@ Three simulations failed. The tail now gives way to a backlog once it has had mo
 
 The log's keys had no checksum. A flipped one was not found, and its row was left out when a session stopped forwarding. They have a sum now.
 
+No simulated world had a fill of more than one turn, so a tail that sent nothing passed 24 seeds of breaking sessions. `TestFaultsWhileLongFillsHaveTails` catches that on 9 of 24.
+
 ## What each change gained
 
 One run in each line, on 32 AMD EPYC cores of which other work took about eight. No run had a wrong row. Figures are seconds.
@@ -39,8 +41,10 @@ One run in each line, on 32 AMD EPYC cores of which other work took about eight.
 | before | 700,000 | 21.6 | 2.6 | 41.1 | 61.7, given up |
 | the tail, and four fills at a time | 700,000 | 18.9 | 1.5 | 18.3 | 25.2 |
 | with the cheaper rows of hosts and relays too | 960,000 | 8.9 | 1.6 | 28.2 | 21.1 |
+| `ca335b67`: a fill's buffers are used again, a survey keeps its keys, and further gains of hosts and relays | 960,000 | **6.5** | **1.1** | 15.5 | **12.3** |
+| the targets; the aims | 960,000 | 10; 5 | 3; 1.5 | | 60; 20 |
 
-In `large`, that last program had the crashed host ready after 12.1 s, and had caught up 3.6 s after the relay's death.
+In `large`, the third program had the crashed host ready after 12.1 s, and had caught up 3.6 s after the relay's death.
 
 ## Why the backlog for each host stays
 

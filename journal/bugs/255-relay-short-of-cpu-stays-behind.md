@@ -1,6 +1,6 @@
 # A relay with little CPU to spare falls behind, and stays there
 
-**Fixed** in the simulation. The large run in which it showed has not been repeated.
+**Fixed,** in the simulation and in [`bench/shard faults`](../a-fills-tail.md): at 960,000 rows a second on full cores, no relay fell 2 s behind while all 19 hosts were filled. The large run in which it showed has not been repeated.
 
 **Found by** a model that read the journal for known faults.
 
