@@ -21,3 +21,18 @@ func TestLookupsKeepACoreWhenTheProcessLosesSome(t *testing.T) {
 		t.Errorf("with one of two cores taken, background work may take %d more", free)
 	}
 }
+
+func TestANodeThatFallsBehindKeepsNoCoreForLookupsUntilThatIsOver(t *testing.T) {
+	pacer := NewPacer(time.Minute)
+	pacer.LookedUp(clock.Now() + time.Hour)
+	pacer.FallsBehind(clock.Now() + time.Hour)
+	core := pacer.TakeCore()
+	if core.Taken() {
+		t.Error("its work still waits for a core")
+	}
+	core.Release()
+	pacer.FallsBehind(clock.Now() - allCoresFor)
+	if !pacer.TakeCore().Taken() {
+		t.Error("lookups have not got their core back")
+	}
+}

@@ -28,6 +28,8 @@ const (
 	mostDoublings      = 7
 	// idleAfter is how long after a lookup background tasks go back to full speed.
 	idleAfter = 100 * time.Millisecond
+	// allCoresFor is how long one sign of falling behind counts.
+	allCoresFor = time.Second
 )
 
 // Pacer paces all the background tasks of one host. It is safe for concurrent use, and a nil Pacer holds nothing back.
@@ -43,6 +45,8 @@ type Pacer struct {
 
 	// cores has an element for each core that is taken; see TakeCore.
 	cores atomic.Pointer[chan struct{}]
+	// behindUntil is for FallsBehind.
+	behindUntil atomic.Int64
 }
 
 // NewPacer returns a pacer for a cluster with the given staleness target.
@@ -56,12 +60,23 @@ type Core struct{ of chan struct{} }
 // TakeCore waits, while lookups arrive, until another piece of work would still leave them a core.
 // Release the core before waiting for anything but a lock.
 func (p *Pacer) TakeCore() Core {
-	if p == nil || !p.serving(clock.Now()) {
+	if p == nil {
+		return Core{}
+	}
+	if now := clock.Now(); !p.serving(now) || int64(now) < p.behindUntil.Load() {
 		return Core{}
 	}
 	cores := p.currentCores()
 	cores <- struct{}{}
 	return Core{cores}
+}
+
+// FallsBehind says that live rows come faster than the node takes them in. It then keeps no core
+// for lookups, for a while: a relay that falls behind takes every host of its shard with it.
+func (p *Pacer) FallsBehind(now time.Duration) {
+	if p != nil {
+		p.behindUntil.Store(int64(now + allCoresFor))
+	}
 }
 
 // WatchNetwork comes before work that is long beside a lookup. It has another thread wait for the network meanwhile.

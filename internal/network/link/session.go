@@ -168,6 +168,7 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 		}
 		if !isCatchUp && remote.Role != replica.Host && live.add(arrived, ended) {
 			s.peer.IntakeBehind(ended)
+			pacer.FallsBehind(ended)
 		}
 		rests = isCatchUp && !workers.shared && !pacer.Loaded(ended)
 		if rests {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
@@ -56,6 +57,9 @@ const (
 	eagerSyncBytes = 4 << 20
 	syncsPerTarget = 30
 )
+
+// mostSyncs bounds the threads that wait for the disk.
+const mostSyncs = 32
 
 // logging is the state of one partition's log.
 type logging struct {
@@ -123,16 +127,26 @@ func (c *Cache) ResumeLogs() {
 }
 
 // WriteLogs appends each copy's latest changes to its log. Call it several times a second. It may run beside SaveNext.
+//
+// The syncs run side by side. One after another, those of a shard could take longer than a copy can gather its changes for.
 func (c *Cache) WriteLogs(now time.Duration) {
+	var syncs errgroup.Group
+	syncs.SetLimit(mostSyncs)
 	for _, f := range c.held() {
 		f.log.mu.Lock()
 		c.writeLog(f)
 		if w := cmp.Or(f.log.previous, f.log.writer); w != nil && (w.size-w.synced >= eagerSyncBytes || now-f.log.syncedAt >= c.target/syncsPerTarget) {
 			f.log.syncedAt = now
-			c.syncLog(f)
+			syncs.Go(func() error {
+				f.log.mu.Lock()
+				defer f.log.mu.Unlock()
+				c.syncLog(f)
+				return nil
+			})
 		}
 		f.log.mu.Unlock()
 	}
+	_ = syncs.Wait() // a sync that fails stops its own log
 }
 
 // batches holds buffers for writeLog.
