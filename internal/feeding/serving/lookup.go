@@ -13,7 +13,7 @@ import (
 
 const (
 	// lockedRows is how many rows a lookup reads before it lets writers in.
-	lockedRows = 128
+	lockedRows = 256
 	// wholeAhead is how many rows ahead of its reading a lookup asks for the whole of each.
 	wholeAhead = 7
 )
@@ -34,6 +34,8 @@ type Reader struct {
 	tableOf []row.Table
 	// validUntil is that of the last lookup.
 	validUntil time.Duration
+	// lent is the row that is being handed to the caller.
+	lent row.Row
 }
 
 type view struct {
@@ -74,11 +76,11 @@ func (r *Reader) Lookup(now func() time.Duration, model partition.Model, id row.
 	for range keys {
 		r.tableOf = append(r.tableOf, id)
 	}
-	return r.LookupMany(now, model, r.tableOf, keys, found)
+	return r.LookupMany(now, model, r.tableOf, keys, func(i int, r *row.Row) { found(i, *r) })
 }
 
 // LookupMany is Lookup with a table for each key.
-func (r *Reader) LookupMany(now func() time.Duration, model partition.Model, tableOf []row.Table, keys []row.Key, found func(i int, r row.Row)) error {
+func (r *Reader) LookupMany(now func() time.Duration, model partition.Model, tableOf []row.Table, keys []row.Key, found func(i int, r *row.Row)) error {
 	r.model = model
 	r.validUntil = Forever
 	for first := 0; first < len(keys); first += lockedRows {
@@ -123,14 +125,14 @@ func (c *Copy) valueBytes(id row.Table, key row.Key, known row.Version) int {
 // ValidUntil returns when the rows of the last successful Lookup may pass the bound, or Forever.
 func (r *Reader) ValidUntil() time.Duration { return r.validUntil }
 
-func (r *Reader) lookUpSome(now func() time.Duration, tableOf []row.Table, keys []row.Key, first int, found func(int, row.Row)) error {
+func (r *Reader) lookUpSome(now func() time.Duration, tableOf []row.Table, keys []row.Key, first int, found func(int, *row.Row)) error {
 	defer r.reset()
 	if err := r.place(tableOf[first:], keys[first:]); err != nil {
 		return err
 	}
 	r.lock()
 	defer r.unlock()
-	readTogether(r.byRow, tableOf, keys, first, found)
+	r.readTogether(tableOf, keys, first, found)
 	afterwards := now() // so that a pause while reading cannot outlast the proof
 	for _, p := range r.locked {
 		if err := r.views[p].copy.ready(afterwards); err != nil {
@@ -179,13 +181,14 @@ func (r *Reader) reset() {
 	for _, p := range r.locked {
 		r.views[p] = view{}
 	}
-	r.locked, r.byRow = r.locked[:0], r.byRow[:0]
+	r.locked, r.byRow, r.lent = r.locked[:0], r.byRow[:0], row.Row{}
 }
 
 // readTogether takes each step for all its rows before the next: index, the start of the row, and
 // only then reading. Asking for whole rows sooner would fill the processor's queue with a few
 // of them, each waiting for its page table.
-func readTogether(views []*view, tableOf []row.Table, keys []row.Key, first int, found func(int, row.Row)) {
+func (r *Reader) readTogether(tableOf []row.Table, keys []row.Key, first int, found func(int, *row.Row)) {
+	views, lent := r.byRow, &r.lent
 	var slots [lockedRows]store.Slot
 	var tables [lockedRows]*store.Table
 	var sets [lockedRows]*rowset.Table
@@ -204,16 +207,21 @@ func readTogether(views []*view, tableOf []row.Table, keys []row.Key, first int,
 			}
 		}
 		rows, key := v.copy.Partition.Rows, keys[first+i]
-		use := func(r row.Row) { found(first+i, r.AtLeast(v.floor)) }
 		switch {
 		case slots[i] == store.NoSlot:
 		case tables[i].Holds(slots[i], key):
-			rows.Lend(sets[i], slots[i], use)
+			stored := rows.Borrow(sets[i], slots[i], lent)
+			lent.Version = max(lent.Version, v.floor)
+			found(first+i, lent)
+			rows.Return(sets[i], slots[i], stored)
 			continue
 		default:
 			rows.Read(sets[i], slots[i]) // it may be the row that is wanted, with a damaged key
 		}
-		rows.LendKey(sets[i], key, use)
+		rows.LendKey(sets[i], key, func(answer row.Row) {
+			*lent = answer.AtLeast(v.floor)
+			found(first+i, lent)
+		})
 	}
 }
 

@@ -20,18 +20,30 @@ import (
 var ErrDamaged = status.Error(codes.Unavailable, "the answer was damaged in memory, at one end or the other: ask again, and if it recurs check both machines' memory")
 
 // Sum is the checksum of the rows of an answer so far. The zero value has none.
-type Sum struct{ heads, values xxh3.Hasher }
+type Sum struct {
+	heads, values xxh3.Hasher
+	// The first waiting bytes of newHeads have yet to go into heads. Giving a hasher each head by itself takes several times as long.
+	newHeads [16 * headBytes]byte
+	waiting  int
+}
+
+// headBytes is the size of a row's id, version and length, as they are hashed.
+const headBytes = 3 * WordBytes
 
 // Reset forgets all rows.
 func (s *Sum) Reset() {
 	s.heads.Reset()
 	s.values.Reset()
+	s.waiting = 0
 }
 
 // Add adds a row, found or not.
-func (s *Sum) Add(table row.Table, r row.Row) {
-	s.addHead(table.ID(r.Key), uint64(r.Version), !r.Deleted(), len(r.Value))
-	s.addValues(r.Value)
+func (s *Sum) Add(table row.Table, r row.Row) { s.AddFields(table, r.Key, r.Version, r.Value) }
+
+// AddFields is Add for the parts of a row, which are passed in registers.
+func (s *Sum) AddFields(table row.Table, key row.Key, version row.Version, value []byte) {
+	s.addHead(table.ID(key), uint64(version), value != nil, len(value))
+	s.addValues(value)
 }
 
 // AddWithoutValue adds a row that exists, for an answer that leaves its value out.
@@ -49,18 +61,29 @@ func (s *Sum) Pad(bytes int) {
 }
 
 func (s *Sum) addHead(id, version uint64, found bool, bytes int) {
-	var head [24]byte
+	if s.waiting == len(s.newHeads) {
+		s.hashHeads()
+	}
+	var length uint64
+	if found {
+		length = 1 + uint64(bytes)
+	}
+	head := s.newHeads[s.waiting:][:headBytes]
 	binary.LittleEndian.PutUint64(head[0:], id)
 	binary.LittleEndian.PutUint64(head[8:], version)
-	if found {
-		binary.LittleEndian.PutUint64(head[16:], 1+uint64(bytes))
-	}
-	_, _ = s.heads.Write(head[:]) // a hash cannot fail
+	binary.LittleEndian.PutUint64(head[16:], length)
+	s.waiting += headBytes
+}
+
+func (s *Sum) hashHeads() {
+	_, _ = s.heads.Write(s.newHeads[:s.waiting]) // a hash cannot fail
+	s.waiting = 0
 }
 
 func (s *Sum) addValues(values []byte) { _, _ = s.values.Write(values) }
 
 func (s *Sum) finish(table string, more ...uint64) uint64 {
+	s.hashHeads()
 	words := make([]byte, 0, 80)
 	for _, word := range [...]uint64{xxh3.HashString(table), s.heads.Sum64(), s.values.Sum64()} {
 		words = binary.LittleEndian.AppendUint64(words, word)

@@ -109,19 +109,19 @@ func (b *batch) readInto(values, columns []byte, sum *answer.Sum, response *fres
 			return errLayerGrew
 		}
 		var layer []byte
-		err := b.reader.LookupMany(b.clock.now, b.model, b.tableOf[first:end], b.keys[first:end], func(i int, r row.Row) {
+		err := b.reader.LookupMany(b.clock.now, b.model, b.tableOf[first:end], b.keys[first:end], func(i int, r *row.Row) {
 			i += first
 			table := b.tableOf[i]
 			answer.SetWord(response.Versions, i, uint64(r.Version))
-			if !r.Deleted() {
+			if r.Value != nil {
 				response.Found[i] = 1
 			}
 			if table.Dense() && !r.Deleted() && r.Version <= b.knownLayers {
-				sum.AddWithoutValue(table, r)
+				sum.AddWithoutValue(table, *r)
 				response.Lengths = append(response.Lengths, 0)
 				return
 			}
-			sum.Add(table, r)
+			sum.AddFields(table, r.Key, r.Version, r.Value)
 			if table.Dense() {
 				layer = r.Value
 				response.Lengths = append(response.Lengths, uint32(len(layer)))
