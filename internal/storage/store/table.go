@@ -180,6 +180,14 @@ func (t *Table) Fields(slot Slot) (key row.Key, version row.Version, value []byt
 	return key, version, value
 }
 
+// Version returns the version that Row would, and whether the row has a value.
+func (t *Table) Version(slot Slot) (version row.Version, live bool) {
+	if version, live = t.Written(slot), t.isLive(slot); live {
+		version = max(version, t.restamped)
+	}
+	return version, live
+}
+
 // Restamp raises every row that has a value to a version, unless it is newer. It visits
 // none, so a damaged one stays damaged. No value may be Set at an older version afterwards.
 func (t *Table) Restamp(version row.Version) {
