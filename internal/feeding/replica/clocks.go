@@ -67,6 +67,7 @@ func (n *Node) noteOldestProof(now time.Duration) {
 		c.RLock()
 		oldest = min(oldest, max(c.AsOf(), now-c.BoundInForce()))
 		c.RUnlock()
+		n.checkups.tickSteps.Add(1)
 	}
 	n.freezes.SetOldestProof(oldest)
 }

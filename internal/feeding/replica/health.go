@@ -29,6 +29,8 @@ type checkups struct {
 	paused, sick, budgetLowered atomic.Bool
 	process                     atomic.Pointer[health.Process]
 	findings                    atomic.Pointer[findings]
+	// tickSteps is for TickSteps.
+	tickSteps atomic.Uint64
 }
 
 // findings is the outcome of a checkup. It is not changed once shared.
@@ -57,6 +59,9 @@ func (n *Node) WatchRelays(names []string) {
 		n.checkups.relays[name] = true
 	}
 }
+
+// TickSteps returns a count that rises each time that Tick has had a copy's lock. It tells a slow tick from one that hangs.
+func (n *Node) TickSteps() uint64 { return n.checkups.tickSteps.Load() }
 
 // SetPaused says whether the node's process keeps being stopped, which only its driver can tell.
 func (n *Node) SetPaused(paused bool) { n.checkups.paused.Store(paused) }
@@ -142,6 +147,7 @@ func (n *Node) readConnections(now time.Duration, peers []*Peer) (all connection
 
 // tickHealth tells the next checkup which peers feed this node and which sessions are still catching up, and acts on the last one.
 func (c *Copy) tickHealth(now time.Duration) {
+	c.Node.checkups.tickSteps.Add(1)
 	for _, in := range c.Inbound {
 		if in.Receiver.State() != feed.CaughtUp {
 			in.Peer.catchingUp = true
@@ -227,6 +233,7 @@ func (n *Node) isReady(now time.Duration) bool {
 		c.RLock()
 		c.Policy.Describe(now, &status)
 		c.RUnlock()
+		n.checkups.tickSteps.Add(1)
 		if !status.MayImport || status.NotReady != nil {
 			ready = slices.DeleteFunc(ready, func(model partition.Model) bool { return model == c.ID.Model })
 		}

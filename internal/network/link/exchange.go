@@ -89,11 +89,14 @@ type Exchange struct {
 	connect   func(remote replica.Identity, wake func()) peer
 	tick      func(now time.Duration)
 	tickEvery func() time.Duration
-	throttle  *throttle
-	unproven  *admission.Pool[*socket]
-	changed   chan struct{} // remotes has changed
-	probing   atomic.Bool
-	probed    atomic.Pointer[[]string]
+	tickSteps func() uint64
+	// ticks counts those that have ended.
+	ticks    atomic.Uint64
+	throttle *throttle
+	unproven *admission.Pool[*socket]
+	changed  chan struct{} // remotes has changed
+	probing  atomic.Bool
+	probed   atomic.Pointer[[]string]
 	// nextUnawaitedSave is a time on clock.Now; see sealed.go.
 	nextUnawaitedSave atomic.Int64
 	// atRecordedAddress is replica.Node.AtRecordedAddress.
@@ -116,6 +119,7 @@ func NewExchange(node *replica.Node, self replica.Identity, shape partition.Shap
 		connect:   func(remote replica.Identity, wake func()) peer { return node.Connect(clock.Now(), remote, wake) },
 		tick:      node.Tick,
 		tickEvery: node.TickEvery,
+		tickSteps: node.TickSteps,
 		throttle:  newThrottle(),
 		unproven:  newUnproven(),
 		changed:   make(chan struct{}, 1),
@@ -214,6 +218,7 @@ func (x *Exchange) Run(ctx context.Context, listener net.Listener) error {
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 
 	tasks.Go(func() { x.keepTicking(ctx, hungAfter, crashAsHung) })
+	tasks.Go(func() { x.pingThroughSlowTicks(ctx) })
 	tasks.Go(func() { x.throttle.run(ctx) })
 	tasks.Go(func() { x.dialAll(ctx) })
 	for {

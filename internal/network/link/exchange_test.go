@@ -50,6 +50,7 @@ func (t *talker) drive(x *Exchange) {
 	}
 	x.atRecordedAddress = func(replica.Identity) bool { return false }
 	x.tickEvery = func() time.Duration { return 20 * time.Millisecond }
+	x.tickSteps = func() uint64 { return 0 }
 	x.tick = func(time.Duration) {
 		t.wakes.Range(func(_, wake any) bool { wake.(func())(); return true })
 	}

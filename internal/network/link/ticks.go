@@ -22,7 +22,27 @@ func (x *Exchange) keepTicking(ctx context.Context, limit time.Duration, hung fu
 	}()
 	for now := range clock.Ticks(ctx, x.tickEvery()) {
 		x.tick(now)
+		x.ticks.Add(1)
 		watchdog.Beat()
+	}
+}
+
+// pingThroughSlowTicks wakes every session now and then, until ctx ends, as long as the ticks get anywhere.
+//
+// It is the end of a tick that wakes an idle connection for its ping. On a node that is short of cores, each of the tick's locks
+// can take a good part of a second, and its peers would take it for dead. One whose tick hangs must still fall silent.
+func (x *Exchange) pingThroughSlowTicks(ctx context.Context) {
+	steps, ticks := x.tickSteps(), x.ticks.Load()
+	for range clock.Ticks(ctx, silence/8) {
+		stepsBefore, ticksBefore := steps, ticks
+		if steps, ticks = x.tickSteps(), x.ticks.Load(); ticks != ticksBefore || steps == stepsBefore {
+			continue
+		}
+		x.mu.Lock()
+		for _, s := range x.sessions {
+			signal(s.wake)
+		}
+		x.mu.Unlock()
 	}
 }
 

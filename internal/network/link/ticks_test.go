@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -30,4 +31,28 @@ func TestANodeIsHungOnlyOnceATickNeverEnds(t *testing.T) {
 	default:
 		t.Error("it was never found hung")
 	}
+}
+
+// Each of a busy relay's locks may take a while to get, and a tick needs them all.
+func TestANodeKeepsPingingThroughASlowTickButNotThroughOneThatHangs(t *testing.T) {
+	t.Parallel()
+	var steps atomic.Uint64
+	var hangs atomic.Bool
+	release := make(chan struct{})
+	defer close(release)
+	slow := start(t, "a", "eu", anyPort, func(e *end) {
+		e.tick = func(time.Duration) { <-release }
+		e.tickSteps = func() uint64 {
+			if hangs.Load() {
+				return steps.Load()
+			}
+			return steps.Add(1)
+		}
+	})
+	other := start(t, "b", "eu", anyPort)
+	other.SetPeers([]Remote{slow.remote})
+	const pingBytes, pings = 8, 3
+	eventually(t, "pings on one connection", func() bool { return other.received.Load() > pings*pingBytes*other.opened.Load() })
+	hangs.Store(true)
+	eventually(t, "a silence", func() bool { return other.logged(errSilent.Error()) })
 }
