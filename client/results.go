@@ -11,6 +11,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/network/direct"
+	"github.com/larkfeed/freshet/internal/storage/prefetch"
 )
 
 // Query names some rows of one table. The ids may repeat.
@@ -202,6 +203,9 @@ func (all results) take(positions []int, from hostAnswer, accept func(position i
 	j := 0 // the row of the answer
 	for part := range all.byQuery(positions) {
 		rows, width := part.rows, part.rows.Table.Width()
+		if width > 0 {
+			part.prefetch(width)
+		}
 		for _, position := range part.positions {
 			size := width
 			if width == 0 {
@@ -224,6 +228,16 @@ func (all results) take(positions []int, from hostAnswer, accept func(position i
 			j++
 		}
 	}
+}
+
+// prefetch asks for the places of a part's first values. One host's rows lie far apart in them, and a write would wait for each in turn.
+func (part queryPart) prefetch(width int) {
+	var starts [prefetch.Batch]*byte
+	count := min(len(part.positions), len(starts))
+	for i, position := range part.positions[:count] {
+		starts[i] = &part.rows.Values[(position-part.first)*width]
+	}
+	prefetch.Each(starts[:count], width)
 }
 
 // forget makes rows ones that no host answered for.
