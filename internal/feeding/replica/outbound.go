@@ -296,10 +296,14 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 	}
 	c := out.copy
 	if out.Peer.Local() && !out.keepsUp {
-		c.backlogTurn.Lock()
+		out.lockInTurn(&c.backlogTurn)
 		defer c.backlogTurn.Unlock()
 	}
-	c.lockFor(out.Peer)
+	if out.Peer.Local() {
+		out.lockInTurn(&c.RWMutex)
+	} else {
+		c.lockFor(out.Peer)
+	}
 	defer c.unlockFor(out.Peer)
 	if out.Sender == nil {
 		return messages
@@ -355,6 +359,18 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 	out.keepsUp = !more
 	out.requestTurns(more)
 	return messages
+}
+
+// lockInTurn takes a lock for a turn inside a site, and ends the frame with that turn if it has to wait.
+// A frame may have a turn of every partition, and on a relay that is short of cores their waits add up to a silence.
+func (out *Outbound) lockInTurn(lock interface {
+	Lock()
+	TryLock() bool
+}) {
+	if !lock.TryLock() {
+		out.stream.EndFrame()
+		lock.Lock()
+	}
 }
 
 // takeBlocks is Take for the usual turn inside a region, which only forwards blocks. It appends nothing if there is more to do.

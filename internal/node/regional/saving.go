@@ -24,8 +24,13 @@ const (
 	SaveAtStop
 )
 
-// writeLogsEvery is how much of a relay's log is lost if only its process dies.
-const writeLogsEvery = 200 * time.Millisecond
+const (
+	// writeLogsEvery is how much of a relay's log is lost if only its process dies.
+	writeLogsEvery     = 200 * time.Millisecond
+	writeBusyLogsEvery = writeLogsEvery / 4
+	// mostSyncs bounds the threads that wait for the disk.
+	mostSyncs = 32
+)
 
 // A stopping node waits for its disk for stopGrace, and for as long as its rows take at slowestSave.
 const (
@@ -111,17 +116,29 @@ func (n *Node) keepSaved(ctx context.Context) {
 		return
 	}
 	writers.Go(func() { n.seals.run(ctx) })
-	writers.Go(func() {
-		for now := range clock.Ticks(ctx, writeLogsEvery) {
-			n.Cache.WriteLogs(now)
-		}
-	})
+	writers.Go(func() { keepLogsWritten(ctx, n.Cache.WriteLogsWith) })
 	for ctx.Err() == nil {
 		n.saveLostRows()
 		n.adjustCopies(n.beginSaving)
 		if !n.Cache.SaveNext(clock.Now()) {
 			clock.Sleep(ctx, pollEvery)
 		}
+	}
+}
+
+// keepLogsWritten calls [checkpoint.Cache.WriteLogsWith] until ctx ends.
+//
+// A small copy gathers only a few megabytes of changes before it gives its log up, which a fast stream brings in well under a second.
+// So the syncs do not wait for each other, and the next round comes soon after a busy one.
+func keepLogsWritten(ctx context.Context, write func(now time.Duration, run func(sync func())) (busy bool)) {
+	var syncs errgroup.Group
+	syncs.SetLimit(mostSyncs)
+	run := func(sync func()) { syncs.Go(func() error { sync(); return nil }) }
+	for every := writeLogsEvery; clock.Sleep(ctx, clock.UntilTick(every)); {
+		if every = writeLogsEvery; write(clock.Now(), run) {
+			every = writeBusyLogsEvery
+		}
+		_ = syncs.Wait() // a sync that fails stops its own log
 	}
 }
 

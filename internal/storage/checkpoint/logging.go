@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
@@ -58,8 +57,8 @@ const (
 	syncsPerTarget = 30
 )
 
-// mostSyncs bounds the threads that wait for the disk.
-const mostSyncs = 32
+// largeBatchBytes is a small part of the least that a copy gathers before it gives its log up.
+const largeBatchBytes = 128 << 10
 
 // logging is the state of one partition's log.
 type logging struct {
@@ -127,35 +126,38 @@ func (c *Cache) ResumeLogs() {
 }
 
 // WriteLogs appends each copy's latest changes to its log. Call it several times a second. It may run beside SaveNext.
-//
-// The syncs run side by side. One after another, those of a shard could take longer than a copy can gather its changes for.
-func (c *Cache) WriteLogs(now time.Duration) {
-	var syncs errgroup.Group
-	syncs.SetLimit(mostSyncs)
+func (c *Cache) WriteLogs(now time.Duration) { c.WriteLogsWith(now, func(sync func()) { sync() }) }
+
+// WriteLogsWith is WriteLogs for a caller that runs the syncs, which it may do side by side. It must wait for them before its next call.
+// The result says that some copy gathers its changes so fast that the next call should come sooner than usual.
+func (c *Cache) WriteLogsWith(now time.Duration, run func(sync func())) (busy bool) {
 	for _, f := range c.held() {
 		f.log.mu.Lock()
-		c.writeLog(f)
-		if w := cmp.Or(f.log.previous, f.log.writer); w != nil && (w.size-w.synced >= eagerSyncBytes || now-f.log.syncedAt >= c.target/syncsPerTarget) {
+		busy = c.writeLog(f) >= largeBatchBytes || busy
+		w := cmp.Or(f.log.previous, f.log.writer)
+		due := w != nil && (w.size-w.synced >= eagerSyncBytes || now-f.log.syncedAt >= c.target/syncsPerTarget)
+		if due {
 			f.log.syncedAt = now
-			syncs.Go(func() error {
+		}
+		f.log.mu.Unlock()
+		if due {
+			run(func() {
 				f.log.mu.Lock()
 				defer f.log.mu.Unlock()
 				c.syncLog(f)
-				return nil
 			})
 		}
-		f.log.mu.Unlock()
 	}
-	_ = syncs.Wait() // a sync that fails stops its own log
+	return busy
 }
 
 // batches holds buffers for writeLog.
 var batches = sync.Pool{New: func() any { return new(make([]byte, lengthBytes)) }}
 
-// writeLog appends one batch. It, syncLog and stopLog need the log's lock.
-func (c *Cache) writeLog(f *file) {
+// writeLog appends one batch, and returns its size. It, syncLog and stopLog need the log's lock.
+func (c *Cache) writeLog(f *file) int {
 	if !f.log.running() {
-		return
+		return 0
 	}
 	buffer := batches.Get().(*[]byte)
 	defer batches.Put(buffer)
@@ -164,13 +166,13 @@ func (c *Cache) writeLog(f *file) {
 	if !complete {
 		c.log.Info("a log has stopped until the next checkpoint: it lacks a change, or the disk fell behind", "file", logName(f.name))
 		c.stopLog(f)
-		return
+		return 0
 	}
 	if len(batch) == lengthBytes {
-		return
+		return 0
 	}
 	if c.openLog(f); f.log.writer == nil {
-		return
+		return 0
 	}
 	written, err := f.log.writer.append(batch)
 	if f.log.previous != nil && err == nil {
@@ -182,6 +184,7 @@ func (c *Cache) writeLog(f *file) {
 	c.totals.BytesWritten += uint64(written)
 	c.mu.Unlock()
 	c.stopLogIfFailed(f, err)
+	return len(batch)
 }
 
 // openLog opens the log that a start has found, if that is still to do.
