@@ -52,7 +52,7 @@ func (b *bench) measureCost(ctx context.Context) (err error) {
 		defer rival.host.Close()
 		contenders = append(contenders, contender{name: filepath.Base(b.Rivals[i]), Process: node.Process, reader: rival.host})
 	}
-	for _, batch := range []int{lookupRows, 5000} {
+	for _, batch := range b.Batches {
 		for range b.Rounds {
 			if err := b.contend(ctx, slices.Clone(contenders), batch); err != nil {
 				return err

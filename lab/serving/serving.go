@@ -33,6 +33,7 @@ type Command struct {
 	Size       scenario.Size `default:"1GB" help:"The host's shard. A run needs about 12 times as much memory, and 32 times for the part importing."`
 	Rounds     int           `default:"3" help:"How often each measurement is made."`
 	Length     time.Duration `default:"4s" help:"How long each lasts, unless it ends by itself."`
+	Batches    []int         `default:"10,100,554,5000" help:"The rows in a lookup, for each of which cost is measured."`
 	Lookups    float64       `default:"2000" help:"Lookups a second, of 100 rows each, while latency is measured."`
 	Flooders   int           `default:"8" help:"Clients that each keep 256 lookups of 5,000 rows open, to overload the host."`
 	Writes     int           `default:"50000" help:"Rows published a second, while rows are applied."`

@@ -56,7 +56,7 @@ func TestASmallRun(t *testing.T) {
 		t.Skip("it needs redis-server, and half a minute")
 	}
 	c := Command{
-		Parts: []string{"cost", "latency", "control", "failover", "overload", "feeding", "importing"}, ShardHosts: 5, Size: 2e6, Rounds: 1, Length: 500 * time.Millisecond,
+		Parts: []string{"cost", "latency", "control", "failover", "overload", "feeding", "importing"}, Batches: []int{100, 5000}, ShardHosts: 5, Size: 2e6, Rounds: 1, Length: 500 * time.Millisecond,
 		Flooders: 1, Lookups: 50, Writes: 1000, RedisServer: "redis-server", FirstCore: -1, Out: t.TempDir(),
 	}
 	var out strings.Builder

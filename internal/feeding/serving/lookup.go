@@ -14,8 +14,8 @@ import (
 const (
 	// lockedRows is how many rows a lookup reads before it lets writers in.
 	lockedRows = 128
-	// wholeAhead is how many rows ahead of its reading a lookup asks for the whole of each.
-	wholeAhead = 7
+	// lentRows is how many of those it hands over at once. They and their copies fit in a processor's nearest cache.
+	lentRows = 16
 )
 
 // Reader looks up rows across a node's copies. A lookup mostly waits for memory,
@@ -34,6 +34,8 @@ type Reader struct {
 	tableOf []row.Table
 	// expiry is that of the last lookup.
 	expiry time.Duration
+	// rows has those that are being handed over.
+	rows [lentRows]row.Row
 }
 
 type view struct {
@@ -74,11 +76,16 @@ func (r *Reader) Lookup(now func() time.Duration, model partition.Model, id row.
 	for range keys {
 		r.tableOf = append(r.tableOf, id)
 	}
-	return r.LookupMany(now, model, r.tableOf, keys, found)
+	return r.LookupMany(now, model, r.tableOf, keys, func(first int, rows []row.Row) {
+		for i := range rows {
+			found(first+i, rows[i])
+		}
+	})
 }
 
-// LookupMany is Lookup with a table for each key.
-func (r *Reader) LookupMany(now func() time.Duration, model partition.Model, tableOf []row.Table, keys []row.Key, found func(i int, r row.Row)) error {
+// LookupMany is Lookup with a table for each key. It gives found several rows at a time, and the number of the first.
+// They are checked only after that call, so a checksum that it makes of them is that of the rows as they were stored.
+func (r *Reader) LookupMany(now func() time.Duration, model partition.Model, tableOf []row.Table, keys []row.Key, found func(first int, rows []row.Row)) error {
 	r.model = model
 	r.expiry = NoExpiry
 	for first := 0; first < len(keys); first += lockedRows {
@@ -123,14 +130,16 @@ func (c *Copy) valueBytes(id row.Table, key row.Key, known row.Version) int {
 // Expiry returns when the rows of the last successful Lookup may pass the bound, or NoExpiry.
 func (r *Reader) Expiry() time.Duration { return r.expiry }
 
-func (r *Reader) lookUpSome(now func() time.Duration, tableOf []row.Table, keys []row.Key, first int, found func(int, row.Row)) error {
+func (r *Reader) lookUpSome(now func() time.Duration, tableOf []row.Table, keys []row.Key, first int, found func(int, []row.Row)) error {
 	defer r.reset()
 	if err := r.place(tableOf[first:], keys[first:]); err != nil {
 		return err
 	}
 	r.lock()
 	defer r.unlock()
-	readTogether(r.byRow, tableOf, keys, first, found)
+	if c := r.readTogether(tableOf, keys, first, found); c != nil {
+		return &NotReady{Copy: c.ID, Reason: Repairing, Age: c.Age(now())}
+	}
 	afterwards := now() // so that a pause while reading cannot outlast the proof
 	for _, p := range r.locked {
 		if err := r.views[p].copy.ready(afterwards); err != nil {
@@ -179,42 +188,45 @@ func (r *Reader) reset() {
 	for _, p := range r.locked {
 		r.views[p] = view{}
 	}
+	clear(r.rows[:]) // or an idle reader would keep replaced layers in memory
 	r.locked, r.byRow = r.locked[:0], r.byRow[:0]
 }
 
 // readTogether takes each step for all its rows before the next: index, the start of the row, and
 // only then reading. Asking for whole rows sooner would fill the processor's queue with a few
-// of them, each waiting for its page table.
-func readTogether(views []*view, tableOf []row.Table, keys []row.Key, first int, found func(int, row.Row)) {
+// of them, each waiting for its page table. If a bit flips in what it has handed over, it returns that row's copy.
+func (r *Reader) readTogether(tableOf []row.Table, keys []row.Key, first int, found func(int, []row.Row)) (flipped *Copy) {
 	var slots [lockedRows]store.Slot
 	var tables [lockedRows]*store.Table
 	var sets [lockedRows]*rowset.Table
+	views := r.byRow
 	for i, v := range views {
-		sets[i] = v.rowsOf(tableOf[first+i])
-		if sets[i] != nil {
+		if sets[i] = v.rowsOf(tableOf[first+i]); sets[i] != nil {
 			tables[i] = sets[i].Table
 		}
 	}
 	store.Locate(slots[:len(views)], tables[:len(views)], keys[first:])
-	asked := 0
-	for i, v := range views {
-		for ; asked < min(i+wholeAhead, len(views)); asked++ {
-			if slots[asked] != store.NoSlot {
-				tables[asked].PrefetchRow(slots[asked], true)
+	var loans [lentRows]rowset.Loan
+	for start, asked := 0, 0; start < len(views); start += lentRows {
+		rows := r.rows[:min(lentRows, len(views)-start)]
+		for j := range rows {
+			i, loan := start+j, &loans[j]
+			for ; asked <= min(i+lentRows, len(views)-1); asked++ {
+				if slots[asked] != store.NoSlot {
+					tables[asked].PrefetchRow(slots[asked], true)
+				}
+			}
+			loan.Set, loan.Table, loan.Key, loan.Floor, loan.Slot = views[i].copy.Partition.Rows, sets[i], keys[first+i], views[i].floor, slots[i]
+			loan.Borrow(&rows[j])
+		}
+		found(first+start, rows)
+		for j := range rows {
+			if !loans[j].Return(&rows[j]) {
+				return views[start+j].copy
 			}
 		}
-		rows, key := v.copy.Partition.Rows, keys[first+i]
-		use := func(r row.Row) { found(first+i, r.AtLeast(v.floor)) }
-		switch {
-		case slots[i] == store.NoSlot:
-		case tables[i].Holds(slots[i], key):
-			rows.Lend(sets[i], slots[i], use)
-			continue
-		default:
-			rows.Read(sets[i], slots[i]) // it may be the row that is wanted, with a damaged key
-		}
-		rows.LendKey(sets[i], key, use)
 	}
+	return nil
 }
 
 // Scan is Lookup for up to limit rows and tombstones, in order of key, from a

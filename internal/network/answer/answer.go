@@ -48,13 +48,25 @@ func (s *Sum) Pad(bytes int) {
 	}
 }
 
-func (s *Sum) addHead(id, version uint64, found bool, bytes int) {
-	var head [24]byte
-	binary.LittleEndian.PutUint64(head[0:], id)
-	binary.LittleEndian.PutUint64(head[8:], version)
-	if found {
-		binary.LittleEndian.PutUint64(head[16:], 1+uint64(bytes))
+// A row's head is three words: its id, its version and its sizeWord.
+const headBytes = 3 * WordBytes
+
+func putHead(head []byte, id, version uint64, found bool, bytes int) {
+	SetWord(head, 0, id)
+	SetWord(head, 1, version)
+	SetWord(head, 2, sizeWord(found, bytes))
+}
+
+func sizeWord(found bool, bytes int) uint64 {
+	if !found {
+		return 0
 	}
+	return 1 + uint64(bytes)
+}
+
+func (s *Sum) addHead(id, version uint64, found bool, bytes int) {
+	var head [headBytes]byte
+	putHead(head[:], id, version, found, bytes)
 	_, _ = s.heads.Write(head[:]) // a hash cannot fail
 }
 

@@ -109,31 +109,32 @@ func (b *batch) readInto(values, columns []byte, sum *answer.Sum, response *fres
 			return errLayerGrew
 		}
 		var layer []byte
-		err := b.reader.LookupMany(b.clock.now, b.model, b.tableOf[first:end], b.keys[first:end], func(i int, r row.Row) {
+		intact := true
+		err := b.reader.LookupMany(b.clock.now, b.model, b.tableOf[first:end], b.keys[first:end], func(i int, rows []row.Row) {
 			i += first
-			table := b.tableOf[i]
-			answer.SetWord(response.Versions, i, uint64(r.Version))
-			if !r.Deleted() {
-				response.Found[i] = 1
+			for j := range rows {
+				answer.SetWord(response.Versions, i+j, uint64(rows[j].Version))
+				if rows[j].Value != nil {
+					response.Found[i+j] = 1
+				}
 			}
-			if table.Dense() && !r.Deleted() && r.Version <= b.knownLayers {
-				sum.AddWithoutValue(table, r)
-				response.Lengths = append(response.Lengths, 0)
-				return
+			tables, last := b.tableOf[i:][:len(rows)], len(rows)-1
+			fixed := len(rows)
+			if tables[last].Dense() {
+				fixed--
 			}
-			sum.Add(table, r)
-			if table.Dense() {
-				layer = r.Value
+			copied, same := sum.AddCopies(free, tables[:fixed], rows[:fixed])
+			free, intact = free[copied:], intact && same
+			if fixed == last {
+				layer = b.addLayer(sum, tables[last], rows[last])
 				response.Lengths = append(response.Lengths, uint32(len(layer)))
-				return
 			}
-			into := free[:table.Width()]
-			clear(into[copy(into, r.Value):])
-			sum.Pad(len(into) - len(r.Value))
-			free = free[len(into):]
 		})
 		if err != nil {
 			return err
+		}
+		if !intact {
+			return answer.ErrDamaged
 		}
 		if len(layer) > len(free) {
 			return errLayerGrew
@@ -144,6 +145,16 @@ func (b *batch) readInto(values, columns []byte, sum *answer.Sum, response *fres
 	}
 	response.Values = values[:len(values)-len(free)]
 	return nil
+}
+
+// addLayer adds a dense layer to the checksum, and returns as much of it as the answer is to have.
+func (b *batch) addLayer(sum *answer.Sum, table row.Table, layer row.Row) []byte {
+	if !layer.Deleted() && layer.Version <= b.knownLayers {
+		sum.AddWithoutValue(table, layer)
+		return nil
+	}
+	sum.Add(table, layer)
+	return layer.Value
 }
 
 // stretchFrom returns where the keys that are read together end, and the size of their values without a layer's.

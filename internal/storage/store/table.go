@@ -158,20 +158,26 @@ func (t *Table) noteSet(slot Slot, version row.Version, live bool) {
 // Row returns the row in a slot. The value of a fixed-width row is the store's
 // own memory: it is good until the next write to that slot.
 func (t *Table) Row(slot Slot) (found row.Row) {
+	found.Key, found.Version, found.Value = t.Fields(slot)
+	return found
+}
+
+// Fields is Row in three parts, which are returned in registers.
+func (t *Table) Fields(slot Slot) (key row.Key, version row.Version, value []byte) {
 	record := t.records.At(uint32(slot))
-	found.Key = row.Key(binary.LittleEndian.Uint64(record))
-	found.Version = row.Version(binary.LittleEndian.Uint64(record[versionOffset:]))
+	key = row.Key(binary.LittleEndian.Uint64(record))
+	version = row.Version(binary.LittleEndian.Uint64(record[versionOffset:]))
 	switch {
 	case t.id.Dense():
-		found.Value = t.layers[slot]
+		value = t.layers[slot]
 	case t.isLive(slot):
 		end := len(record) - checksumBytes
-		found.Value = record[valueOffset:end:end]
+		value = record[valueOffset:end:end]
 	}
-	if found.Version < t.restamped && found.Value != nil {
-		found.Version = t.restamped
+	if version < t.restamped && value != nil {
+		version = t.restamped
 	}
-	return found
+	return key, version, value
 }
 
 // Restamp raises every row that has a value to a version, unless it is newer. It visits
