@@ -25,4 +25,5 @@ A node that has never heard the origin's clock, either itself or through its rel
 **What we got wrong.** The first try left the node's own clock to its tick, and the simulation served a stale row in the 20 ms before it. Each call now reads the wall clock, as those without a clock of their own did already.
 That is two more readings of a clock for each call, and was not measured.
 
-**Tests.** `TestANodeWhoseClockIsSetRightAfterAFreezeServesAFrozenCallerNoOldRows` was an expected failure, and now passes in five forms. `TestAStepOfWallClocksWithNoFreezeCostsNoReadiness` has the first two rows.
+**Tests.** `TestANodeWhoseClockIsSetRightAfterAFreezeServesAFrozenCallerNoOldRows` was an expected failure, and now passes in five forms. `TestAStepOfWallClocksWithNoFreezeCostsNoReadiness` has the first two rows, and `TestNoNewMarkVouchesForAProofFromBeforeTheHostsAndTheOriginsClocksWereStepped` the third, with a real host.
+The audit's `clocks` held on seed 96333, with 91 steps.
