@@ -71,7 +71,7 @@ func (p *Pacer) TakeCore() Core {
 	return Core{cores}
 }
 
-// FallsBehind says that live rows come faster than the node takes them in. It then keeps no core
+// FallsBehind says that live rows come faster than the node takes them in, or passes them on. It then keeps no core
 // for lookups, for a while: a relay that falls behind takes every host of its shard with it.
 func (p *Pacer) FallsBehind(now time.Duration) {
 	if p != nil {

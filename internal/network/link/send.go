@@ -17,6 +17,9 @@ import (
 // in line with a connection from each origin node, and must pass on all that those have brought meanwhile.
 const localTurn = 32 * batch
 
+// A connection that has waited longWaitForCore for a core, and then has more live rows than a turn holds, is falling behind for want of cores.
+const longWaitForCore = 10 * time.Millisecond
+
 // send takes turns for as long as the peer has frames, and sleeps when it has none.
 func (s *session) send(pacer *background.Pacer) error {
 	for {
@@ -26,10 +29,16 @@ func (s *session) send(pacer *background.Pacer) error {
 		}
 		// One block wakes a sender for each of a shard's hosts. If they all ran at once,
 		// a lookup would wait for the last of them. A turn of a budget cannot wait.
+		asked := clock.Now()
 		if s.socket.permit == nil {
 			s.socket.core = pacer.TakeCore()
 		}
+		began := clock.Now()
 		more, err := s.use(turn)
+		// Only live rows put off the end of a rest. A fill may wait for as long as lookups need.
+		if isLive := s.peer.RestUntil() > began; more && isLive && s.socket.core.Taken() && began-asked >= longWaitForCore {
+			pacer.FallsBehind(began)
+		}
 		s.socket.core.Release()
 		s.socket.finishTurn()
 		if err != nil {
