@@ -17,6 +17,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
@@ -30,6 +31,7 @@ func must[T any](value T, err error) T {
 // talker gives each of an exchange's connections numbered frames to send, and checks those that arrive.
 type talker struct {
 	backlog                  bool // or else it only pings
+	live                     bool // its backlog is of rows after which a connection would rest
 	opened, closed, received atomic.Int64
 	damaged                  atomic.Bool
 	wakes                    sync.Map // of *talk
@@ -85,7 +87,12 @@ func (p *talk) Receive(_ time.Duration, frame []byte) error {
 
 func (p *talk) RemoteHeld(time.Duration) bool { return false }
 
-func (p *talk) RestUntil() time.Duration { return 0 }
+func (p *talk) RestUntil() time.Duration {
+	if p.live {
+		return clock.Now() + time.Millisecond
+	}
+	return 0
+}
 
 func (p *talk) SetHeld(time.Duration, int64) {}
 
