@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
@@ -64,6 +65,38 @@ func TestAFlipInTheRecordOfWritersHasALedgerReload(t *testing.T) {
 			})
 		}
 		delete(uses, "an image")
+	}
+}
+
+// An ordinary publish reads only its writer's last receipt, and checks no other.
+func TestAFlipInAnOlderReceiptDecidesNothing(t *testing.T) {
+	flips := map[string]func(r *receipt){
+		"sequence": func(r *receipt) { r.Sequence ^= 1 << 40 }, "fingerprint": func(r *receipt) { r.Fingerprint ^= 1 }, "version": func(r *receipt) { r.Version ^= 1 },
+	}
+	next := func(f fixture, after uint64, flags entry.Flags) []byte {
+		return entry.WithFlags(f.entry(entry.Stamp{Writer: "trainer", Epoch: 1, Sequence: 6, After: after}, 1), flags)
+	}
+	uses := map[string]func(f fixture){
+		"a retry":          func(f fixture) { _, _ = f.Apply(0, f.entry(stamp(1, 2), 1)) },
+		"a query":          func(f fixture) { _, _ = f.Apply(0, entry.RetryQuery(f.entry(stamp(1, 2), 1))) },
+		"an earlier after": func(f fixture) { _, _ = f.Apply(0, next(f, 2, entry.ExactAfter)) },
+		"a yield":          func(f fixture) { _, _ = f.Apply(0, entry.Amend(0, next(f, 0, 0), 0, 1)) },
+		"an image":         func(f fixture) { _ = f.Freeze().Save(io.Discard) },
+	}
+	for where, flip := range flips {
+		for what, use := range uses {
+			t.Run(where+" before "+what, func(t *testing.T) {
+				f := newFixture(t)
+				for sequence := range uint64(5) {
+					f.apply(stamp(1, sequence), 1, nil)
+				}
+				flip(&f.writers.byName["trainer"].Recent[1])
+				f.expect(7, f.apply(stamp(1, 5), 7, nil))
+				if use(f); !f.Poll(0).Damaged {
+					t.Error("it does not ask to be reloaded")
+				}
+			})
+		}
 	}
 }
 

@@ -65,7 +65,8 @@ func (l *Ledger) commit(now time.Duration, data []byte, by author) (version row.
 	if err != nil {
 		return 0, err
 	}
-	if len(p.Writer) > 0 && !l.writers.sound(p.Writer) {
+	check := l.writers.checkFor(&p)
+	if len(p.Writer) > 0 && !l.writers.passes(p.Writer, check) {
 		l.MarkDamaged()
 		return 0, group.ErrNotLeader // the entry will be applied after the reload
 	}
@@ -86,7 +87,7 @@ func (l *Ledger) commit(now time.Duration, data []byte, by author) (version row.
 	default:
 		version, err = l.writers.admit(p, next)
 	}
-	if len(p.Writer) > 0 && !l.writers.sound(p.Writer) { // a bit may have flipped meanwhile, or in a writer that was pushed out
+	if len(p.Writer) > 0 && !l.writers.passes(p.Writer, check) { // a bit may have flipped meanwhile, or in a writer that was pushed out
 		l.MarkDamaged()
 		return 0, group.ErrNotLeader
 	}

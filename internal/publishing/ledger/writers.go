@@ -52,16 +52,25 @@ type writer struct {
 
 	// place is where it stands in its queue.
 	place *list.Element
-	// sum covers all that is saved.
-	sum uint64
+	// sum is from latestSum, and receiptsSum is the sum of the receipts' hashes. Together they cover all that is saved.
+	sum, receiptsSum uint64
 }
 
-// checksum runs four times for each publish, so it hashes the receipts where they lie.
+// checksum stands for all that is saved, in a digest. It hashes the receipts where they lie.
 // They have no padding, and every platform that Freshet builds for is little-endian.
 func (w *writer) checksum() uint64 {
 	receipts := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(w.Recent))), len(w.Recent)*int(unsafe.Sizeof(receipt{})))
+	return w.sumWith(xxh3.Hash(receipts))
+}
+
+// latestSum covers all but the receipts before the last, which take 24 lines of the cache and are seldom read.
+func (w *writer) latestSum() uint64 {
+	return w.sumWith(w.last().hash() + w.receiptsSum*oddFactor + uint64(len(w.Recent)))
+}
+
+func (w *writer) sumWith(receipts uint64) uint64 {
 	record := make([]byte, 0, 64)
-	for _, word := range [...]uint64{w.Epoch, uint64(w.Active), xxh3.Hash(w.Name), xxh3.Hash(receipts)} {
+	for _, word := range [...]uint64{w.Epoch, uint64(w.Active), xxh3.Hash(w.Name), receipts} {
 		record = binary.LittleEndian.AppendUint64(record, word)
 	}
 	for _, y := range w.Yields {
@@ -70,11 +79,41 @@ func (w *writer) checksum() uint64 {
 	return xxh3.Hash(strconv.AppendBool(record, w.Overridden))
 }
 
-func (w *writer) damaged() bool { return w.sum != w.checksum() }
+func (w *writer) latestDamaged() bool { return w.sum != w.latestSum() }
+
+func (w *writer) damaged() bool { return w.latestDamaged() || w.receiptsSum != sumOf(w.Recent) }
+
+// last returns the newest receipt, or the zero one.
+func (w *writer) last() receipt {
+	if len(w.Recent) == 0 {
+		return receipt{}
+	}
+	return w.Recent[len(w.Recent)-1]
+}
+
+// readsOnlyLast reports whether no receipt but the last can bear on what becomes of a publish. That is so for nearly all.
+func (w *writer) readsOnlyLast(p *publish) bool {
+	last := w.last().Sequence
+	return p.Kind == entry.KindPublish && p.Sequence > last && (p.After >= last || !p.Has(entry.ExactAfter)) && p.YieldsAbove == 0 && len(w.Yields) == 0
+}
 
 type receipt struct {
 	Sequence, Fingerprint uint64
 	Version               row.Version
+}
+
+const oddFactor = 0x9e3779b97f4a7c15
+
+// hash changes with any single flipped bit, since it only adds, and multiplies by an odd number.
+func (r receipt) hash() uint64 {
+	return ((r.Sequence*oddFactor+r.Fingerprint)*oddFactor + uint64(r.Version)) * oddFactor
+}
+
+func sumOf(receipts []receipt) (sum uint64) {
+	for _, r := range receipts {
+		sum += r.hash()
+	}
+	return sum
 }
 
 // writers is all the writers that a group remembers.
@@ -97,10 +136,21 @@ type writers struct {
 }
 
 // sound reports whether what is known of a name, be it nothing, can be trusted.
-func (ws *writers) sound(name []byte) bool {
+func (ws *writers) sound(name []byte) bool { return ws.passes(name, (*writer).damaged) }
+
+// passes is sound, with a given check of the writer.
+func (ws *writers) passes(name []byte, isDamaged func(*writer) bool) bool {
 	w := ws.byName[string(name)]
-	ws.flipped = ws.flipped || ws.names[string(name)] != (w != nil) || w != nil && (w.damaged() || !bytes.Equal(w.Name, name))
+	ws.flipped = ws.flipped || ws.names[string(name)] != (w != nil) || w != nil && (isDamaged(w) || !bytes.Equal(w.Name, name))
 	return !ws.damaged()
+}
+
+// checkFor returns the check that covers all that a publish or an opening will read of its writer.
+func (ws *writers) checkFor(p *publish) (isDamaged func(*writer) bool) {
+	if w := ws.byName[string(p.Writer)]; w != nil && w.readsOnlyLast(p) {
+		return (*writer).latestDamaged
+	}
+	return (*writer).damaged
 }
 
 // damaged leaves out the records that nothing has used.
@@ -116,6 +166,7 @@ func (ws *writers) setForgottenEpoch(epoch uint64) {
 func newWriters(saved []writer) *writers {
 	ws := &writers{byName: map[string]*writer{}, names: map[string]bool{}}
 	for _, w := range saved {
+		w.receiptsSum = sumOf(w.Recent)
 		ws.remember(&w)
 	}
 	return ws
@@ -139,7 +190,7 @@ func (ws *writers) remember(w *writer) {
 		ws.setForgottenEpoch(max(ws.forgottenEpoch, oldest.Epoch))
 		ws.forget(oldest)
 	}
-	w.place, w.sum = queue.PushBack(w), w.checksum()
+	w.place, w.sum = queue.PushBack(w), w.latestSum()
 	ws.byName[string(w.Name)], ws.names[string(w.Name)] = w, true
 }
 
@@ -174,10 +225,9 @@ func (ws *writers) admit(p publish, version row.Version) (row.Version, error) {
 	if w.fences(p) {
 		return 0, w.fenced(p)
 	}
-	var last uint64
-	for _, r := range w.Recent {
-		last = r.Sequence
-		if r.Sequence == p.Sequence && r.Fingerprint == p.Fingerprint {
+	last := w.last().Sequence
+	for i := 0; i < len(w.Recent) && p.Sequence <= last; i++ {
+		if r := w.Recent[i]; r.Sequence == p.Sequence && r.Fingerprint == p.Fingerprint {
 			return r.Version, nil
 		} else if r.Sequence == p.Sequence {
 			return 0, fmt.Errorf("stamp.sequence: %w: give each batch a higher one than %d", ErrReused, p.Sequence)
@@ -188,14 +238,17 @@ func (ws *writers) admit(p publish, version row.Version) (row.Version, error) {
 		return 0, fmt.Errorf("stamp.sequence: %w: %d is below %d: publish the rows' current values under a higher one", ErrLate, p.Sequence, last)
 	case p.After > last:
 		return 0, fmt.Errorf("after: %w: send sequence %d again, and then this one", ErrEarly, p.After)
-	case p.Has(entry.ExactAfter) && w.hasSkipped(p.After):
+	case p.Has(entry.ExactAfter) && p.After < last && w.hasSkipped(p.After):
 		return 0, fmt.Errorf("after: %w: sequence %d was not published, and a later one was: send this one without `after`", ErrEarly, p.After)
 	}
 	if err := w.checkKnowsOwnRows(p); err != nil {
 		return 0, err
 	}
-	recent := append(w.Recent[max(0, len(w.Recent)+1-remembered):], receipt{p.Sequence, p.Fingerprint, version})
-	ws.replace(w, writer{Name: w.Name, Epoch: w.Epoch, Active: version, Recent: recent, Yields: w.yieldsAfter(p, recent)})
+	// The sum changes by the difference, which keeps a flipped bit in view even once its receipt has been forgotten.
+	forgotten, added := max(0, len(w.Recent)+1-remembered), receipt{p.Sequence, p.Fingerprint, version}
+	sum := w.receiptsSum - sumOf(w.Recent[:forgotten]) + added.hash()
+	recent := append(w.Recent[forgotten:], added)
+	ws.replace(w, writer{Name: w.Name, Epoch: w.Epoch, Active: version, Recent: recent, Yields: w.yieldsAfter(p, recent), receiptsSum: sum})
 	return version, nil
 }
 
@@ -205,8 +258,8 @@ func (ws *writers) replace(w *writer, next writer) {
 		ws.remember(new(next))
 		return
 	}
-	next.place, next.sum = w.place, next.checksum()
-	ws.flipped = ws.flipped || w.damaged() // after the new checksum, which was made from the old receipts
+	next.place, next.sum = w.place, next.latestSum()
+	ws.flipped = ws.flipped || w.latestDamaged() // after the new checksum, which was made from the old record
 	*w = next
 	ws.publishers.MoveToBack(w.place)
 }
@@ -222,7 +275,7 @@ func (ws *writers) fenceAll() {
 	for _, w := range ws.byName {
 		ws.flipped = ws.flipped || w.damaged()
 		w.Overridden = true
-		w.sum = w.checksum()
+		w.sum = w.latestSum()
 	}
 }
 
