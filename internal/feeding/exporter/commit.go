@@ -21,6 +21,10 @@ type Write struct {
 	Importance float32
 	// Position is where the row stands in its publish.
 	Position uint32
+	// Located says that Likely is from store.Locate, that the row has been prefetched, and that the copy has been locked ever since.
+	// It must be the same for all writes of a commit.
+	Located bool
+	Likely  store.Slot
 	// sum is from Protect, or zero.
 	sum uint64
 }
@@ -93,12 +97,18 @@ const locatedTogether = 4 * prefetch.Batch
 // commitSome writes the first few rows, which are of one table, and returns the rest. It visits each row once.
 func (c *Copy) commitSome(now time.Duration, version row.Version, writes []Write, sparing Sparing) (rest []Write) {
 	p := c.Partition
-	table, keys := p.Rows.Table(writes[0].Table), make([]row.Key, 0, locatedTogether)
-	for len(keys) < min(len(writes), locatedTogether) && writes[len(keys)].Table == table.ID() {
-		keys = append(keys, writes[len(keys)].Key)
+	table, slots := p.Rows.Table(writes[0].Table), make([]store.Slot, 0, locatedTogether)
+	for len(slots) < min(len(writes), locatedTogether) && writes[len(slots)].Table == table.ID() {
+		slots = append(slots, writes[len(slots)].Likely)
 	}
-	slots := make([]store.Slot, len(keys), locatedTogether)
-	table.Locate(slots, keys)
+	located := writes[0].Located
+	if !located {
+		keys := make([]row.Key, len(slots), locatedTogether)
+		for i := range keys {
+			keys[i] = writes[i].Key
+		}
+		table.Locate(slots, keys)
+	}
 
 	born := now
 	if asOf := c.AsOf(); now-asOf > lagging {
@@ -111,7 +121,9 @@ func (c *Copy) commitSome(now time.Duration, version row.Version, writes []Write
 		if i%prefetch.Batch == 0 {
 			p.PrefetchFeeds(table, slots[i:min(i+prefetch.Batch, len(slots))])
 		}
-		table.PrefetchAhead(slots, i)
+		if !located {
+			table.PrefetchAhead(slots, i)
+		}
 		write := &writes[i]
 		slot, old := commit.Find(slots[i], write.Key)
 		if !sparing.spares(p.Rows, old, write, version) {

@@ -96,7 +96,7 @@ func (f *follower) notes() (data []byte, err error) {
 // BenchmarkApply measures what a rounded row costs a follower. Rows are drawn evenly from 512 MB, so each misses the cache.
 func BenchmarkApply(b *testing.B) {
 	const rows, entryRows, entriesPerNote = 2 << 20, 2000, 4
-	for _, c := range []struct{ partRows, terms int }{{500, 1}, {50, 1}, {25, 1}, {10, 1}, {50, history.MaxTerms}} {
+	for _, c := range []struct{ partRows, terms int }{{500, 1}, {50, 1}, {25, 1}, {10, 1}, {6, 1}, {50, history.MaxTerms}} {
 		b.Run(fmt.Sprintf("part=%d/terms=%d", c.partRows, c.terms), func(b *testing.B) {
 			f, random := newFollower(b, 400, c.terms), rand.New(rand.NewPCG(1, 2))
 			ids := make([]uint64, entryRows)

@@ -62,6 +62,7 @@ func (l *Ledger) holdCopies(hold bool) {
 		return
 	}
 	l.holdsCopies = hold
+	l.located.forget()
 	for _, held := range l.copies {
 		if hold {
 			held.Lock()

@@ -26,10 +26,9 @@ func (l *Ledger) applyMerged(now time.Duration, data []byte) (count uint64, refu
 	}
 	l.outcomes = l.outcomes[:0]
 	defer l.holdCopies(false)
-	prefetched := 0
 	for i, part := range parts {
-		if l.holdCopies(l.mayHoldCopies(part)); l.holdsCopies && i >= prefetched {
-			prefetched = i + l.prefetchParts(parts[i:])
+		if l.holdCopies(l.mayHoldCopies(part)); l.holdsCopies {
+			l.locateNext(parts[i:])
 		}
 		version, err := l.Apply(now, part)
 		l.outcomes = append(l.outcomes, Outcome{Version: version, Unchanged: l.unchanged, Err: err})

@@ -133,6 +133,9 @@ func (l *Ledger) sortWrites(p publish) error {
 		l.writes[i] = append(l.writes[i], exporter.Write{})
 		write := &l.writes[i][len(l.writes[i])-1]
 		write.Table, write.Key, write.Position = p.Table, key, uint32(n)
+		if likely := l.located.ofPart; len(likely) == p.Len() {
+			write.Located, write.Likely = true, likely[n]
+		}
 		if n < int(p.Writes) {
 			write.Value = p.Values[n*width : (n+1)*width]
 		}
