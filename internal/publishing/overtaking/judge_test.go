@@ -2,6 +2,7 @@ package overtaking
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -277,7 +278,7 @@ func TestTheRecordAgreesWithAPlainList(t *testing.T) {
 		ids []uint64
 	}
 	random := rand.New(rand.NewPCG(1, 2))
-	record := recentRows{keepFor: time.Hour}
+	record := recentRows{keepFor: 250 * time.Millisecond, first: math.MaxUint32 - 100_000} // its rows' numbers wrap round
 	var all []named
 	outcomes := map[bool]int{}
 	for now := time.Second; now < 2*time.Second; now += time.Duration(random.IntN(2)) * time.Millisecond {
@@ -291,6 +292,7 @@ func TestTheRecordAgreesWithAPlainList(t *testing.T) {
 		}
 		outcomes[want]++
 		record.add(now, r, 0, r.Len())
+		record.forget(now)
 		all = append(all, named{r, now, ids})
 	}
 	if outcomes[true] < 100 || outcomes[false] < 100 {
