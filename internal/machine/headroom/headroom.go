@@ -53,6 +53,13 @@ func LimitBy(ctx context.Context, bytes func() uint64) {
 	}
 }
 
+// Gather moves the full stretches of the heap into huge pages, until ctx ends. Indexes and
+// backlogs are read at random, and in small pages each read first waits for the page tables.
+// Huge pages for the whole heap would also fill in all that the collector has given back.
+//
+// It is advice, which a kernel before Linux 6.1 refuses.
+func Gather(ctx context.Context) { GatherUnless(ctx, func() bool { return false }) }
+
 // percentFor returns the collector's setting for a heap that has allocated so much in adjustEvery.
 func percentFor(live, allocated, mostGarbage uint64) int {
 	garbage := min(max(allocated*uint64(collectEvery/adjustEvery), leastBytes), mostGarbage)

@@ -25,19 +25,15 @@ const (
 	restPerMove = 3
 )
 
-// Gather moves the full stretches of the heap into huge pages, until ctx ends. Indexes and
-// backlogs are read at random, and in small pages each read first waits for the page tables.
-// Huge pages for the whole heap would also fill in all that the collector has given back.
-//
-// It is advice, which a kernel before Linux 6.1 refuses.
-func Gather(ctx context.Context) {
+// GatherUnless is Gather for a node that can be overloaded. Moves take up to a quarter of a core, so it makes none meanwhile.
+func GatherUnless(ctx context.Context, isOverloaded func() bool) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	due := gatherTimes{}
 	for now := range clock.Ticks(ctx, gatherEvery) {
 		metrics.Read(live)
 		if live[0].Value.Uint64() >= leastGathered {
 			first, end := heap()
-			due.gather(ctx, now, first, end)
+			due.gather(ctx, now, first, end, isOverloaded)
 		}
 	}
 }
@@ -61,8 +57,8 @@ func heap() (first, end uintptr) {
 type gatherTimes map[uintptr]time.Duration
 
 // gather gives up when the kernel has no huge page, since it works hard to find each.
-func (due gatherTimes) gather(ctx context.Context, now time.Duration, first, end uintptr) {
-	for at := (first + hugePage - 1) &^ (hugePage - 1); at+hugePage <= end; at += hugePage {
+func (due gatherTimes) gather(ctx context.Context, now time.Duration, first, end uintptr, isOverloaded func() bool) {
+	for at := (first + hugePage - 1) &^ (hugePage - 1); at+hugePage <= end && !isOverloaded(); at += hugePage {
 		if now < due[at] || !nearlyFull(at) {
 			continue
 		}

@@ -21,7 +21,7 @@ func TestGatheringFillsInNothingThatIsMostlyFree(t *testing.T) {
 		t.Fatal(err)
 	}
 	first := uintptr(unsafe.Pointer(&pages[0]))
-	gatherTimes{}.gather(t.Context(), 0, first, first+2*hugePage)
+	gatherTimes{}.gather(t.Context(), 0, first, first+2*hugePage, func() bool { return false })
 	if full, half := nearlyFull(first), nearlyFull(first+hugePage); !full || half {
 		t.Errorf("the full stretch is resident: %t; the half-free one: %t", full, half)
 	}

@@ -4,5 +4,5 @@ package headroom
 
 import "context"
 
-// Gather does nothing: only Linux takes advice about huge pages.
-func Gather(context.Context) {}
+// GatherUnless does nothing: only Linux takes advice about huge pages.
+func GatherUnless(context.Context, func() bool) {}
