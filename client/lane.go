@@ -246,17 +246,12 @@ func (l *lane) stream(ctx context.Context, node *grpc.ClientConn) error {
 		}
 		l.call, l.owedSince = call, leader.Now()
 	})
-	var watcher sync.WaitGroup
-	watcher.Go(func() {
-		l.awaitStall(ctx)
-		if ctx.Err() == nil {
-			l.leaders.EndIfSilent(node, laneTimeout)
-		}
+	stopWatching := l.watchForStall(func() {
+		l.leaders.EndIfSilent(node, laneTimeout)
 		cancel()
 	})
 	err := call.Wait()
-	cancel()
-	watcher.Wait()
+	stopWatching()
 	l.change(func() {
 		if l.sent > 0 && errors.Is(err, leader.ErrStalled) { // perhaps by another lane, on a path that is slow for all
 			l.timeout = max(l.timeout, 2*l.owedFor())
@@ -268,29 +263,46 @@ func (l *lane) stream(ctx context.Context, node *grpc.ClientConn) error {
 
 func (l *lane) owedFor() time.Duration { return leader.Now() - l.owedSince }
 
-// awaitStall returns once the current stream has owed an answer for too long, or ctx ends.
-func (l *lane) awaitStall(ctx context.Context) {
-	earliest := time.NewTimer(laneTimeout)
-	defer earliest.Stop()
-	for stalled := false; !stalled; {
-		select {
-		case <-ctx.Done():
+// watchForStall calls stalled once the current stream has owed an answer for too long, unless stop is called first.
+// It is a timer and no goroutine, since a publisher has a lane for each of hundreds of groups.
+func (l *lane) watchForStall(stalled func()) (stop func()) {
+	var mu sync.Mutex
+	var timer *time.Timer
+	mu.Lock()
+	defer mu.Unlock()
+	timer = time.AfterFunc(laneTimeout, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if timer == nil {
 			return
-		case <-earliest.C:
 		}
-		l.mu.Lock()
-		var waited time.Duration
-		if len(l.parts) > 0 {
-			waited = l.owedFor()
+		if left := l.patienceLeft(); left > 0 {
+			timer.Reset(min(left, laneTimeout)) // an answer may shorten the timeout
+		} else {
+			stalled()
 		}
-		left := max(l.timeout, laneTimeout) - waited
-		earliest.Reset(min(left, laneTimeout)) // an answer may shorten the timeout
-		stalled = left <= 0
-		if stalled {
-			l.timeout = 2 * waited
-		}
-		l.mu.Unlock()
+	})
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		timer.Stop()
+		timer = nil
 	}
+}
+
+// patienceLeft returns for how much longer the current stream may owe its answer. If that is over, the next stream gets twice as long.
+func (l *lane) patienceLeft() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var waited time.Duration
+	if len(l.parts) > 0 {
+		waited = l.owedFor()
+	}
+	left := max(l.timeout, laneTimeout) - waited
+	if left <= 0 {
+		l.timeout = 2 * waited
+	}
+	return left
 }
 
 // Next implements leader.Caller.
