@@ -11,15 +11,15 @@ import (
 
 // A request costs nothing while it waits in its trainer or in a socket. Once the node has taken it, it costs memory that the collector
 // must scan, and room in Raft's cache. A node that took all that it was offered would therefore get slower the more it was offered.
-// So it takes only about what it has lately got through in windowTime.
+// So it takes only about what it gets through in windowTime.
 //
-// It takes less while its feeds lack CPU. Feeds that fall behind make every row dearer, and turns.go
-// cannot help them where threads wait in the kernel's queue. journal/an-origin-that-does-not-collapse.md has the figures.
+// It takes less while its feeds lack CPU. Feeds that fall behind make every row dearer, and turns.go cannot
+// help them where threads wait in the kernel's queue. journal/an-origin-that-does-not-collapse.md has the figures.
 
 const (
 	// windowTime is several epochs and commits, so the window holds up nobody on a node that keeps up.
 	windowTime = 300 * time.Millisecond
-	// leastWindow is for a node that has been idle.
+	// leastWindow is for a node that has yet to show what it can do.
 	leastWindow = 4 << 20
 	// mostCharged is what a larger request counts for, so that one dense layer does not shut out all rows.
 	mostCharged = 1 << 20
@@ -38,11 +38,13 @@ type window struct {
 	// taken counts the bytes of all requests, passed is what taken was at the newest one that is over, and published counts those that succeeded.
 	taken, passed, published atomic.Int64
 
-	// The rest belongs to adjust. readings are oldest first. Since silentSince, the window has had requests in it and none has succeeded.
-	size        int64
-	ceiling     float64
-	readings    []windowReading
-	silentSince time.Duration
+	// The rest belongs to adjust. size follows proved, which is what the node has got through in about windowTime, unless ceiling is lower.
+	size, proved int64
+	ceiling      float64
+	// readings are oldest first.
+	readings []windowReading
+	// Since silentSince the window has had requests in it, and none has succeeded. Since fullSince it has had no room.
+	silentSince, fullSince time.Duration
 }
 
 type windowReading struct {
@@ -95,25 +97,40 @@ func (w *window) pass(end int64) {
 
 // adjust sizes the window. One goroutine calls it, at each tick. A commit takes up to two syncs of the log, which no shorter queue would speed up.
 func (w *window) adjust(now, logSync time.Duration, mustShrink bool) {
-	published, taken := w.published.Load(), w.taken.Load()
+	published := w.published.Load()
+	w.reopenIfSilent(now, published)
+	w.measure(now, published, windowTime+2*logSync)
+	if w.ceiling *= ceilingRises; mustShrink {
+		w.ceiling = max(ceilingFalls*float64(w.size), mostCharged)
+	}
+	size := int64(min(float64(max(w.proved, leastWindow)), w.ceiling))
+	w.room.give(size - w.size)
+	w.size = size
+}
+
+func (w *window) reopenIfSilent(now time.Duration, published int64) {
+	taken := w.taken.Load()
 	if len(w.readings) == 0 || published != w.readings[len(w.readings)-1].published || w.passed.Load() == taken {
 		w.silentSince = now
 	} else if now-w.silentSince >= windowTime {
 		w.silentSince = now
 		w.pass(taken)
 	}
+}
 
-	span := windowTime + 2*logSync
+// measure lowers proved only once the window has been full for a whole span. A node that was offered little
+// has not shown that it is slower, and trainers that step together would otherwise find a small window at each step.
+func (w *window) measure(now time.Duration, published int64, span time.Duration) {
 	w.readings = append(w.readings, windowReading{now, published})
 	for len(w.readings) > 1 && now-w.readings[1].at >= span {
 		w.readings = w.readings[1:]
 	}
-	oldest := w.readings[0]
-	size := max(leastWindow, int64(float64(published-oldest.published)*float64(span)/float64(max(now-oldest.at, span))))
-	if w.ceiling *= ceilingRises; mustShrink {
-		w.ceiling = max(ceilingFalls*float64(w.size), mostCharged)
+	if w.room.free.Load() >= mostCharged {
+		w.fullSince = now
 	}
-	size = int64(min(float64(size), w.ceiling))
-	w.room.give(size - w.size)
-	w.size = size
+	oldest := w.readings[0]
+	inSpan := int64(float64(published-oldest.published) * float64(span) / float64(max(now-oldest.at, span)))
+	if inSpan > w.proved || now-w.fullSince >= span {
+		w.proved = inSpan
+	}
 }

@@ -127,3 +127,21 @@ func TestAWindowShrinksWhileTheFeedsLackCPUAndNeverShuts(t *testing.T) {
 		t.Errorf("a second after the feeds had caught up, its size was %d", w.size)
 	}
 }
+
+func TestAWindowKeepsItsSizeThroughAPauseAndShrinksOnANodeThatHasGotSlower(t *testing.T) {
+	w, now := newWindow(), time.Duration(0)
+	runFor := func(length time.Duration, answeredEachTick int, staysFull bool) int64 {
+		for end := now + length; now < end; now += group.TickEvery {
+			w.published.Add(int64(answeredEachTick))
+			for w.pass(w.taken.Load()); staysFull && w.room.free.Load() >= mostCharged; {
+				w.charge(mostCharged)
+			}
+			w.adjust(now, 0, false)
+		}
+		return w.size
+	}
+	busy, idle, slow := runFor(time.Second, 10<<20, true), runFor(time.Minute, 0, false), runFor(time.Second, 1<<20, true)
+	if busy != 60<<20 || idle != busy || slow != 6<<20 {
+		t.Errorf("its size was %d, then %d after a pause, and %d at a tenth of the speed", busy, idle, slow)
+	}
+}
