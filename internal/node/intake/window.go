@@ -2,7 +2,6 @@ package intake
 
 import (
 	"context"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -12,9 +11,7 @@ import (
 // A request costs nothing while it waits in its trainer or in a socket. Once the node has taken it, it costs memory that the collector
 // must scan, and room in Raft's cache. A node that took all that it was offered would therefore get slower the more it was offered.
 // So it takes only about what it gets through in windowTime.
-//
-// It takes less while its feeds lack CPU. Feeds that fall behind make every row dearer, and turns.go cannot
-// help them where threads wait in the kernel's queue. journal/an-origin-that-does-not-collapse.md has the figures.
+// journal/an-origin-that-does-not-collapse.md has the figures.
 
 const (
 	// windowTime is several epochs and commits, so the window holds up nobody on a node that keeps up.
@@ -23,9 +20,8 @@ const (
 	leastWindow = 4 << 20
 	// mostCharged is what a larger request counts for, so that one dense layer does not shut out all rows.
 	mostCharged = 1 << 20
-	// At each tick at which the window must shrink, its ceiling falls to so much of its size, and at any other it rises so much.
-	// It stays above mostCharged, so that trainers are slowed and never stopped.
-	ceilingFalls, ceilingRises = 0.8, 1.1
+	// Answers come in bunches, so the rate of a node that stays full is averaged over steadyTime.
+	steadyTime = time.Second
 )
 
 // window bounds the bytes that the node has taken since the newest request that it has answered.
@@ -38,9 +34,10 @@ type window struct {
 	// taken counts the bytes of all requests, passed is what taken was at the newest one that is over, and published counts those that succeeded.
 	taken, passed, published atomic.Int64
 
-	// The rest belongs to adjust. size follows proved, which is what the node has got through in about windowTime, unless ceiling is lower.
-	size, proved int64
-	ceiling      float64
+	throttle *throttle
+
+	// The rest belongs to adjust.
+	size int64
 	// readings are oldest first.
 	readings []windowReading
 	// Since silentSince the window has had requests in it, and none has succeeded. Since fullSince it has had no room.
@@ -53,16 +50,20 @@ type windowReading struct {
 }
 
 func newWindow() *window {
-	return &window{room: newRoom(leastWindow), size: leastWindow, ceiling: math.Inf(1)}
+	return &window{room: newRoom(leastWindow), throttle: newThrottle(), size: leastWindow}
 }
 
-// enter waits until the window has room for so many bytes, and keeps that room until leave is called. Meanwhile the caller charges what it takes.
+// enter waits until the window and the throttle have room for so many bytes, and keeps the window's until leave is called. Meanwhile the caller charges what it takes.
 func (w *window) enter(ctx context.Context, model partition.Model, bytes int64) (leave func(), err error) {
 	if bytes == 0 {
 		return func() {}, nil
 	}
 	bytes = min(bytes, mostCharged)
 	if err := w.room.take(ctx, model, bytes); err != nil {
+		return nil, err
+	}
+	if err := w.throttle.room.take(ctx, model, bytes); err != nil {
+		w.room.give(bytes)
 		return nil, err
 	}
 	return func() { w.room.give(bytes) }, nil
@@ -96,16 +97,37 @@ func (w *window) pass(end int64) {
 }
 
 // adjust sizes the window. One goroutine calls it, at each tick. A commit takes up to two syncs of the log, which no shorter queue would speed up.
-func (w *window) adjust(now, logSync time.Duration, mustShrink bool) {
-	published := w.published.Load()
+func (w *window) adjust(now, logSync time.Duration, mustSlow bool) {
+	span, published := windowTime+2*logSync, w.published.Load()
 	w.reopenIfSilent(now, published)
-	w.measure(now, published, windowTime+2*logSync)
-	if w.ceiling *= ceilingRises; mustShrink {
-		w.ceiling = max(ceilingFalls*float64(w.size), mostCharged)
+	w.readings = append(w.readings, windowReading{now, published})
+	for len(w.readings) > 1 && now-w.readings[1].at >= max(span, steadyTime) {
+		w.readings = w.readings[1:]
 	}
-	size := int64(min(float64(max(w.proved, leastWindow)), w.ceiling))
+	steadyRate := w.rateOver(max(span, steadyTime))
+	w.throttle.adjust(now, steadyRate, mustSlow)
+
+	// A node that is offered little has not shown that it is slower, and trainers that step together need the room at their next step.
+	if w.room.free.Load() >= mostCharged {
+		w.fullSince = now
+	}
+	size := max(w.size, int64(w.rateOver(span)*span.Seconds()))
+	if now-w.fullSince >= steadyTime {
+		size = max(leastWindow, int64(steadyRate*span.Seconds()))
+	}
 	w.room.give(size - w.size)
 	w.size = size
+}
+
+// rateOver returns the bytes a second that have been published in about so long, up to the last reading.
+func (w *window) rateOver(span time.Duration) float64 {
+	last, from := w.readings[len(w.readings)-1], w.readings[0]
+	for _, reading := range w.readings {
+		if last.at-reading.at >= span {
+			from = reading
+		}
+	}
+	return float64(last.published-from.published) / max(last.at-from.at, span).Seconds()
 }
 
 func (w *window) reopenIfSilent(now time.Duration, published int64) {
@@ -115,22 +137,5 @@ func (w *window) reopenIfSilent(now time.Duration, published int64) {
 	} else if now-w.silentSince >= windowTime {
 		w.silentSince = now
 		w.pass(taken)
-	}
-}
-
-// measure lowers proved only once the window has been full for a whole span. A node that was offered little
-// has not shown that it is slower, and trainers that step together would otherwise find a small window at each step.
-func (w *window) measure(now time.Duration, published int64, span time.Duration) {
-	w.readings = append(w.readings, windowReading{now, published})
-	for len(w.readings) > 1 && now-w.readings[1].at >= span {
-		w.readings = w.readings[1:]
-	}
-	if w.room.free.Load() >= mostCharged {
-		w.fullSince = now
-	}
-	oldest := w.readings[0]
-	inSpan := int64(float64(published-oldest.published) * float64(span) / float64(max(now-oldest.at, span)))
-	if inSpan > w.proved || now-w.fullSince >= span {
-		w.proved = inSpan
 	}
 }

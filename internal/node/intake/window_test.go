@@ -1,7 +1,9 @@
 package intake
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,8 +20,7 @@ type servedNode struct {
 	bytesPerSecond float64
 	delay, logSync time.Duration
 	// Unless it is zero, one request in stuckEvery is never answered.
-	stuckEvery   int
-	feedsLackCPU bool
+	stuckEvery int
 }
 
 // run returns the bytes a second that were answered in the last of four seconds, and the longest that any of those was in the node.
@@ -40,7 +41,7 @@ func (n servedNode) run() (rate float64, longest time.Duration) {
 			}
 		}
 		if now%group.TickEvery == 0 {
-			w.adjust(now, n.logSync, n.feedsLackCPU)
+			w.adjust(now, n.logSync, false)
 		}
 		for w.room.free.Load() >= requestBytes {
 			place := w.charge(requestBytes)
@@ -114,18 +115,41 @@ func TestAFullWindowHoldsBackRowsInALineForEachModelAndLetsOpeningsPass(t *testi
 	})
 }
 
-func TestAWindowShrinksWhileTheFeedsLackCPUAndNeverShuts(t *testing.T) {
-	node := servedNode{bytesPerSecond: 100e6, delay: 70 * time.Millisecond, feedsLackCPU: true}
-	if rate, _ := node.run(); rate > node.bytesPerSecond/4 || rate < mostCharged/0.1 {
-		t.Errorf("it got through %.0f bytes a second", rate)
-	}
-	w := newWindow()
-	for now := time.Duration(0); now < 2*time.Second; now += group.TickEvery {
-		w.adjust(now, 0, now < time.Second)
-	}
-	if w.size != leastWindow {
-		t.Errorf("a second after the feeds had caught up, its size was %d", w.size)
-	}
+func TestTrainersAreSlowedGentlyWhileTheFeedsLackCPUAndNeverStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const messageBytes, offered = 100_000, 100e6
+		w, began := newWindow(), time.Now()
+		ctx, stop := context.WithCancel(t.Context())
+		var trainer sync.WaitGroup
+		defer trainer.Wait()
+		defer stop()
+		trainer.Go(func() {
+			for range time.Tick(time.Second / (offered / messageBytes)) {
+				leave, err := w.enter(ctx, noModel, messageBytes)
+				if err != nil || ctx.Err() != nil {
+					return
+				}
+				w.settle(w.charge(messageBytes), true)
+				leave()
+			}
+		})
+		// rateAfter returns that of the last of some seconds.
+		rateAfter := func(seconds int, feedsLackCPU bool) (rate float64) {
+			for range seconds {
+				before := w.published.Load()
+				for range time.Second / group.TickEvery {
+					time.Sleep(group.TickEvery)
+					w.adjust(time.Since(began), 0, feedsLackCPU)
+				}
+				rate = float64(w.published.Load() - before)
+			}
+			return rate
+		}
+		usual, soon, later, after := rateAfter(2, false), rateAfter(2, true), rateAfter(20, true), rateAfter(7, false)
+		if usual < 0.99*offered || soon > 0.7*offered || soon < 0.4*offered || later < 0.9*leastRate || later > 1.1*leastRate || after < 0.99*offered {
+			t.Errorf("it took %.0f bytes a second, then %.0f and %.0f while the feeds lacked CPU, and %.0f afterwards", usual, soon, later, after)
+		}
+	})
 }
 
 func TestAWindowKeepsItsSizeThroughAPauseAndShrinksOnANodeThatHasGotSlower(t *testing.T) {
@@ -140,8 +164,8 @@ func TestAWindowKeepsItsSizeThroughAPauseAndShrinksOnANodeThatHasGotSlower(t *te
 		}
 		return w.size
 	}
-	busy, idle, slow := runFor(time.Second, 10<<20, true), runFor(time.Minute, 0, false), runFor(time.Second, 1<<20, true)
-	if busy != 60<<20 || idle != busy || slow != 6<<20 {
+	busy, idle, slow := runFor(2*time.Second, 10<<20, true), runFor(time.Minute, 0, false), runFor(2*time.Second, 1<<20, true)
+	if busy>>20 < 59 || busy>>20 > 60 || idle != busy || slow>>20 < 5 || slow>>20 > 6 {
 		t.Errorf("its size was %d, then %d after a pause, and %d at a tenth of the speed", busy, idle, slow)
 	}
 }

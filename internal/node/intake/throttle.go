@@ -1,0 +1,54 @@
+package intake
+
+import (
+	"math"
+	"time"
+)
+
+// Feeds that fall behind make every row dearer, and turns.go cannot help them where threads wait in the kernel's queue.
+// So while they lack CPU, the node takes rows at a rate that falls, and afterwards at one that rises again.
+//
+// It moves slowly. The feeds take a second to show any relief, and a node that rushed to make up for a pause would overfill its links.
+
+const (
+	// In each second the rate falls by throttleFalls times. It rises by throttleRises, and by that again
+	// for each second for which it has been rising, so that one bad moment is made up for within seconds.
+	throttleFalls, throttleRises = 1.4, 1.15
+	// leastRate, in bytes a second, is about what a third of a core does. Trainers are slowed, and never stopped.
+	leastRate = 8 << 20
+	// throttleBurst is how much unused time may be made up for, and unthrottled the room of a throttle that limits nothing.
+	throttleBurst = 100 * time.Millisecond
+	unthrottled   = 1 << 50
+)
+
+// throttle is a token bucket for the bytes of messages with rows.
+type throttle struct {
+	room *room
+	// These belong to adjust. rate is in bytes a second, or +Inf. It last fell at slowedAt.
+	rate                 float64
+	adjustedAt, slowedAt time.Duration
+}
+
+func newThrottle() *throttle { return &throttle{room: newRoom(unthrottled), rate: math.Inf(1)} }
+
+// adjust is called by one goroutine, at each tick. recentRate is how many bytes a second the node has lately got through.
+func (t *throttle) adjust(now time.Duration, recentRate float64, mustSlow bool) {
+	elapsed, wasSlowing := (now - t.adjustedAt).Seconds(), t.slowedAt == t.adjustedAt
+	t.adjustedAt = now
+	switch {
+	case mustSlow && wasSlowing && !math.IsInf(t.rate, 1):
+		t.rate, t.slowedAt = max(t.rate/math.Pow(throttleFalls, elapsed), leastRate), now
+	case mustSlow:
+		t.rate, t.slowedAt = max(min(t.rate, recentRate), leastRate), now
+	case t.room.waiters.Load() == 0 && t.rate > 2*recentRate:
+		t.rate = math.Inf(1) // it holds nobody back
+	default:
+		t.rate *= math.Pow(throttleRises, elapsed*(1+(now-t.slowedAt).Seconds()))
+	}
+	free := float64(t.room.free.Load())
+	most := min(max(t.rate*throttleBurst.Seconds(), mostCharged), unthrottled)
+	if !math.IsInf(t.rate, 1) {
+		most = min(most, free+t.rate*elapsed)
+	}
+	t.room.give(int64(most - free))
+}

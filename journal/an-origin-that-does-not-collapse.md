@@ -1,0 +1,73 @@
+# An origin that does not collapse
+
+**The problem.** `crowd --trainers 1024 --speed 170` offers 1,256,000 rows a second, and [the origin took 585,000](the-rebuilt-origin-in-a-crowd.md), at 31 µs a row in place of 11.
+Acknowledged rows waited 21 s. `auto` begins with exact rows, which cost twice as much, so every such run begins overloaded. The question was why it stayed so.
+
+## The loops
+
+The same collapse shows at half the size: `crowd --size 1GB --speed 340 --trainers 1024`. It was profiled with `perf`, heap profiles and goroutine dumps, on 32 cores that other work shared.
+Each of these made a row dearer because the node was behind.
+
+| loop | evidence | remedy |
+|---|---|---|
+| **The node took all that it was offered.** Once 128 MB were proposed, each trainer and group got a goroutine and a copy of its rows, up to 256 MB more | 18,000 goroutines on each node. The collector took 25% of the CPU, with three cycles a second and pauses of 10 to 20 ms | A window |
+| Those entries fell out of Raft's cache, and were read back from the log under the node's lock | 29% of all bytes allocated | The window. It fell to 3% |
+| **`auto` took the reduced rate for room on the link,** and chose finer grids | After 20 s of overload it chose exact rows again | No grid gets finer while any node holds trainers back |
+| **The senders waited for cores,** so regions fell back to backlogs | A sender was always runnable, and got a tenth of a core. The link was 8 to 60% used | The window shrinks while a sender is behind |
+| The check for overtaking took one probe for each 8,192 rows that had passed a request | 4.5 to 6% of the CPU, against under 1% | One table for each group |
+| A heap that grew was moved into huge pages | 8% of the core in `origin-overload` | No moves while trainers are held back |
+
+**A wrong guess** was that backlogs were the main cost. They were about 15%.
+
+## The window
+
+| option | verdict |
+|---|---|
+| A smaller fixed limit | Not built. 16 MB is 0.15 s of work for a node in `crowd`, and 2 s for one in `origin-overload` |
+| Limit all unanswered bytes | Not built. One stuck group would fill the limit, and hold up the others |
+| Give bytes back after a fixed time | Not built. On a slow node that alone admits more than it can do |
+| Limit only work that waits for a core | Not built. Most of the 128 MB was waiting for followers, or for the node's lock |
+| **Limit the bytes taken since the newest request that was answered, to what the node gets through in 0.3 s** | Chosen |
+
+Counting from the newest answer ignores a stuck group for as long as any other answers. If none does for 0.3 s, the window opens again. Twice the log's sync time is added to the 0.3 s, so that a slow disk keeps its rate.
+A reader waits before it checks a message, in one line for each model, so the queue forms in the sockets and the trainers. Openings do not wait.
+
+Three things went wrong in building it.
+
+- It first reopened whenever the mark of the newest answer had not moved. A reopening moves that mark past all that is in flight, so it then reopened for ever. A simulated slow disk held one request for 2.2 s.
+- It follows the quickest group. With the window alone, slower groups still filled the 128 MB, and 4,700 goroutines came back. It now shrinks when three quarters of that are taken.
+- It first shrank on an idle node too, so trainers that step together would have begun each step at 4 MB. It now shrinks only after it has been full for the whole 0.3 s.
+
+## Feeds first
+
+[Turns](taking-rows-last.md) give way only in Go's queue. The kernel shares cores equally among threads, and a sender was one of about 30.
+
+| option | verdict |
+|---|---|
+| Take less whenever threads wait for cores | Not built. A busy neighbour would then hold the node at its least rate for good, though its feeds kept up |
+| Take less whenever a feed is late | Not built. A full link or a slow relay would slow trainers |
+| **Take less while a connection has had rows waiting for 0.2 s, has left its link unused for three quarters of that time, and the process is short of CPU** | Chosen |
+
+All three signs were measured already, for judging sick nodes. The last keeps a first load, which can use only one core, from slowing trainers on a node with idle cores.
+The window falls by a fifth at each tick, to 1 MB at least, and rises by a tenth.
+
+**Its cost.** On a node that is short of CPU, a region that catches up over a link wider than one core can fill now slows trainers, down to 1 MB in flight. An audit that the sender cannot keep up with does too.
+
+## Writers that share hot rows
+
+An overtaken request waited for one epoch to be refused, and its second copy for a whole further one. Epochs are now a quarter as long for 48 ms after a refusal.
+Ending the epoch at each refusal was not built, since such writers would then have no epochs at all.
+
+`go test ./bench -run - -benchtime 1x -bench HotRows -intake-groups 12` has 260 trainers. These are single runs, on six cores while the machine was quiet.
+
+| | p50; p99, ms | origin's cores |
+|---|---|---|
+| no shared rows | 31; 56 | 0.95 |
+| 50 shared rows, before | 81; 108 | 1.37 |
+| 50 shared rows, now | 21; 30 | 1.40 |
+
+Each such request is still sent twice. With the cores taken by other work, the median was 230 to 1,000 ms before and 750 now, against 38 to 52 with no shared rows.
+
+## Not built
+
+**Replacing waiting rows in the publishers' queues.** `origin-overload` drains without it, and [its three difficulties](queues-for-each-node.md#the-queues) stand.
