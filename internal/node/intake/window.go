@@ -79,7 +79,7 @@ func (w *window) charge(bytes int64) ticket {
 	return ticket{bytes: bytes, end: w.taken.Add(bytes)}
 }
 
-// settle is called once for each ticket, when its request is over.
+// settle is called when a request that has joined its queue is over.
 func (w *window) settle(t ticket, isPublished bool) {
 	if isPublished {
 		w.published.Add(t.bytes)
@@ -108,7 +108,7 @@ func (w *window) adjust(now, logSync time.Duration, mustSlow bool) {
 	w.throttle.adjust(now, steadyRate, mustSlow)
 
 	// A node that is offered little has not shown that it is slower, and trainers that step together need the room at their next step.
-	if w.room.free.Load() >= mostCharged {
+	if w.room.free.Load() >= mostCharged && w.throttle.room.waiters.Load() == 0 {
 		w.fullSince = now
 	}
 	size := max(w.size, int64(w.rateOver(span)*span.Seconds()))
