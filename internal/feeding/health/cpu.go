@@ -14,6 +14,7 @@ type Slowdown float32
 
 const (
 	leastSlowdown = 1.3
+	severe        = 2
 	// Processes on the same busy cores differ by up to about two times.
 	muchSlower = 4
 )
@@ -21,6 +22,9 @@ const (
 // SharedWith reports whether this node is short of CPU, and another is too, and not by much less.
 // Then evidence against this one counts only if a shortage of CPU cannot explain it.
 func (s Slowdown) SharedWith(other Slowdown) bool { return s > 0 && other > 0 && !s.FarExceeds(other) }
+
+// IsSevere reports whether the process's cores are full, or it waits for them as long as it runs. A virtual machine that is a third idle has a milder one.
+func (s Slowdown) IsSevere() bool { return s >= severe }
 
 // FarExceeds reports whether this node is much shorter of CPU than another.
 func (s Slowdown) FarExceeds(other Slowdown) bool { return s >= muchSlower*max(other, 1) }
@@ -87,9 +91,9 @@ func (u *CPUUse) Observe(now, ran, waited time.Duration, cores int) Slowdown {
 	}
 	measured := Slowdown(1 + max(u.waiting-idleWaiting, 0)/(u.running+idleRunning))
 	if u.running >= saturated*float64(cores) {
-		measured = max(measured, 2)
+		measured = max(measured, severe)
 	}
-	if measured > u.slowdown*reportedChange || measured < u.slowdown/reportedChange {
+	if measured > u.slowdown*reportedChange || measured < u.slowdown/reportedChange || measured.IsSevere() && !u.slowdown.IsSevere() {
 		u.slowdown = measured
 	}
 	if u.slowdown < leastSlowdown {

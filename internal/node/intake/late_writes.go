@@ -49,6 +49,7 @@ func (s *Service) FollowTerms(now time.Duration, terms map[uint32]uint64) {
 		if term, leads := terms[uint32(number)]; !leads {
 			current.Store(nil)
 		} else if known := current.Load(); known == nil || known.term != term {
+			s.window.throttle.lift(now)
 			current.Store(&tenure{term: term, since: now.Truncate(time.Millisecond), judge: overtaking.NewJudge()})
 		}
 	}

@@ -14,6 +14,9 @@ const (
 	// In each second the rate falls by throttleFalls times. It rises by throttleRises, and by that again
 	// for each second for which it has been rising, so that one bad moment is made up for within seconds.
 	throttleFalls, throttleRises = 1.4, 1.15
+	// The feeds must have lacked CPU for throttleAfter. That does not begin until settlingTime after the
+	// node has gained a group, whose feeds have a moment's work to do, and whose rows its recent rate leaves out.
+	throttleAfter, settlingTime = time.Second, 5 * time.Second
 	// leastRate, in bytes a second, is about what a third of a core does. Trainers are slowed, and never stopped.
 	leastRate = 8 << 20
 	// throttleBurst is how much unused time may be made up for, and unthrottled the room of a throttle that limits nothing.
@@ -27,12 +30,18 @@ type throttle struct {
 	// These belong to adjust. rate is in bytes a second, or +Inf. It last fell at slowedAt.
 	rate                 float64
 	adjustedAt, slowedAt time.Duration
+	// slowFrom is the earliest time at which it may fall.
+	slowFrom time.Duration
 }
 
 func newThrottle() *throttle { return &throttle{room: newRoom(unthrottled), rate: math.Inf(1)} }
 
 // adjust is called by one goroutine, at each tick. recentRate is how many bytes a second the node has lately got through.
-func (t *throttle) adjust(now time.Duration, recentRate float64, mustSlow bool) {
+func (t *throttle) adjust(now time.Duration, recentRate float64, feedsLackCPU bool) {
+	if !feedsLackCPU {
+		t.slowFrom = max(t.slowFrom, now+throttleAfter)
+	}
+	mustSlow := now >= t.slowFrom
 	elapsed, wasSlowing := (now - t.adjustedAt).Seconds(), t.slowedAt == t.adjustedAt
 	t.adjustedAt = now
 	switch {
@@ -52,3 +61,6 @@ func (t *throttle) adjust(now time.Duration, recentRate float64, mustSlow bool) 
 	}
 	t.room.give(int64(most - free))
 }
+
+// lift follows the gain of a group. It is called by the goroutine that calls adjust.
+func (t *throttle) lift(now time.Duration) { t.rate, t.slowFrom = math.Inf(1), now+settlingTime }

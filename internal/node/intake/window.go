@@ -10,14 +10,16 @@ import (
 
 // A request costs nothing while it waits in its trainer or in a socket. Once the node has taken it, it costs memory that the collector
 // must scan, and room in Raft's cache. A node that took all that it was offered would therefore get slower the more it was offered.
-// So it takes only about what it gets through in windowTime.
+// So while its cores are full it takes only about what it gets through in windowTime. On any other node
+// requests wait for disks or for other nodes, and a smaller window would only lower the rate.
 // journal/an-origin-that-does-not-collapse.md has the figures.
 
 const (
 	// windowTime is several epochs and commits, so the window holds up nobody on a node that keeps up.
-	windowTime = 300 * time.Millisecond
-	// leastWindow is for a node that has yet to show what it can do.
-	leastWindow = 4 << 20
+	windowTime = 500 * time.Millisecond
+	// A window starts at mostWindow. One that is full while the cores are not grows by windowGrowth at each tick.
+	leastWindow, mostWindow = 4 << 20, 64 << 20
+	windowGrowth            = 1.05
 	// mostCharged is what a larger request counts for, so that one dense layer does not shut out all rows.
 	mostCharged = 1 << 20
 	// Answers come in bunches, so the rate of a node that stays full is averaged over steadyTime.
@@ -50,7 +52,7 @@ type windowReading struct {
 }
 
 func newWindow() *window {
-	return &window{room: newRoom(leastWindow), throttle: newThrottle(), size: leastWindow}
+	return &window{room: newRoom(mostWindow), throttle: newThrottle(), size: mostWindow}
 }
 
 // enter waits until the window and the throttle have room for so many bytes, and keeps the window's until leave is called. Meanwhile the caller charges what it takes.
@@ -96,38 +98,38 @@ func (w *window) pass(end int64) {
 	}
 }
 
-// adjust sizes the window. One goroutine calls it, at each tick. A commit takes up to two syncs of the log, which no shorter queue would speed up.
-func (w *window) adjust(now, logSync time.Duration, mustSlow bool) {
-	span, published := windowTime+2*logSync, w.published.Load()
-	w.reopenIfSilent(now, published)
-	w.readings = append(w.readings, windowReading{now, published})
-	for len(w.readings) > 1 && now-w.readings[1].at >= max(span, steadyTime) {
-		w.readings = w.readings[1:]
-	}
-	steadyRate := w.rateOver(max(span, steadyTime))
-	w.throttle.adjust(now, steadyRate, mustSlow)
-
-	// A node that is offered little has not shown that it is slower, and trainers that step together need the room at their next step.
-	if w.room.free.Load() >= mostCharged && w.throttle.room.waiters.Load() == 0 {
-		w.fullSince = now
-	}
-	size := max(w.size, int64(w.rateOver(span)*span.Seconds()))
-	if now-w.fullSince >= steadyTime {
-		size = max(leastWindow, int64(steadyRate*span.Seconds()))
-	}
-	w.room.give(size - w.size)
-	w.size = size
+// Strain is what the rest of a node tells its intake at each tick.
+type Strain struct {
+	// CoresAreFull says that the node is badly short of CPU.
+	CoresAreFull bool
+	// FeedsAreBehind says that rows are waiting for the node itself to send them, and not for a link or a relay.
+	FeedsAreBehind bool
 }
 
-// rateOver returns the bytes a second that have been published in about so long, up to the last reading.
-func (w *window) rateOver(span time.Duration) float64 {
-	last, from := w.readings[len(w.readings)-1], w.readings[0]
-	for _, reading := range w.readings {
-		if last.at-reading.at >= span {
-			from = reading
-		}
+// adjust sizes the window. One goroutine calls it, at each tick.
+func (w *window) adjust(now time.Duration, strain Strain) {
+	published := w.published.Load()
+	w.reopenIfSilent(now, published)
+	w.readings = append(w.readings, windowReading{now, published})
+	for len(w.readings) > 1 && now-w.readings[1].at >= steadyTime {
+		w.readings = w.readings[1:]
 	}
-	return float64(last.published-from.published) / max(last.at-from.at, span).Seconds()
+	rate := float64(published-w.readings[0].published) / max(now-w.readings[0].at, steadyTime).Seconds()
+	w.throttle.adjust(now, rate, strain.CoresAreFull && strain.FeedsAreBehind)
+
+	// A node that is offered little has not shown that it is slower, and trainers that step together need the room at their next step.
+	size := float64(w.size)
+	switch {
+	case w.room.free.Load() >= mostCharged && w.throttle.room.waiters.Load() == 0:
+		w.fullSince = now
+	case !strain.CoresAreFull:
+		size *= windowGrowth
+	case now-w.fullSince >= steadyTime:
+		size = rate * windowTime.Seconds()
+	}
+	bounded := min(max(int64(size), leastWindow), mostWindow)
+	w.room.give(bounded - w.size)
+	w.size = bounded
 }
 
 func (w *window) reopenIfSilent(now time.Duration, published int64) {

@@ -18,14 +18,15 @@ import (
 type servedNode struct {
 	// It gets through bytesPerSecond in order, and each request takes at least delay.
 	bytesPerSecond float64
-	delay, logSync time.Duration
+	delay          time.Duration
+	hasIdleCores   bool
 	// Unless it is zero, one request in stuckEvery is never answered.
 	stuckEvery int
 }
 
-// run returns the bytes a second that were answered in the last of four seconds, and the longest that any of those was in the node.
+// run returns the bytes a second that were answered in the last of ten seconds, and the longest that any of those was in the node.
 func (n servedNode) run() (rate float64, longest time.Duration) {
-	const requestBytes, length = 16 << 10, 4 * time.Second
+	const requestBytes, length = 16 << 10, 10 * time.Second
 	type request struct {
 		ticket
 		takenAt, doneAt time.Duration
@@ -41,7 +42,7 @@ func (n servedNode) run() (rate float64, longest time.Duration) {
 			}
 		}
 		if now%group.TickEvery == 0 {
-			w.adjust(now, n.logSync, false)
+			w.adjust(now, Strain{CoresAreFull: !n.hasIdleCores})
 		}
 		for w.room.free.Load() >= requestBytes {
 			place := w.charge(requestBytes)
@@ -59,12 +60,18 @@ func TestAnOverloadedNodeKeepsItsRateAndHoldsLittle(t *testing.T) {
 		"a fast node":  {bytesPerSecond: 400e6, delay: 70 * time.Millisecond},
 		"a slow node":  {bytesPerSecond: 15e6, delay: 70 * time.Millisecond},
 		"stuck groups": {bytesPerSecond: 50e6, delay: 70 * time.Millisecond, stuckEvery: 2},
-		"a slow disk":  {bytesPerSecond: 20e6, delay: 400 * time.Millisecond, logSync: 300 * time.Millisecond},
 	} {
 		rate, longest := node.run()
-		if rate < 0.95*node.bytesPerSecond || longest > windowTime+2*node.logSync+2*group.TickEvery {
+		if rate < 0.95*node.bytesPerSecond || longest > windowTime+2*group.TickEvery {
 			t.Errorf("%s: it got through %.0f of %.0f bytes a second, and held one request for %v", name, rate, node.bytesPerSecond, longest)
 		}
+	}
+}
+
+func TestANodeWithIdleCoresKeepsItsRateHoweverSlowItsCommits(t *testing.T) {
+	node := servedNode{bytesPerSecond: 50e6, delay: 2 * windowTime, hasIdleCores: true}
+	if rate, _ := node.run(); rate < 0.95*node.bytesPerSecond {
+		t.Errorf("it got through %.0f of %.0f bytes a second", rate, node.bytesPerSecond)
 	}
 }
 
@@ -77,9 +84,9 @@ func TestRequestsThatAreNeverAnsweredDoNotShutTheWindowForGood(t *testing.T) {
 		if w.room.free.Load() > 0 {
 			t.Fatalf("it opened after only %v", now)
 		}
-		w.adjust(now, 0, false)
+		w.adjust(now, Strain{})
 	}
-	if free := w.room.free.Load(); free != leastWindow {
+	if free := w.room.free.Load(); free != mostWindow {
 		t.Errorf("it has room for %d bytes", free)
 	}
 }
@@ -89,8 +96,9 @@ func TestAFullWindowHoldsBackRowsInALineForEachModelAndLetsOpeningsPass(t *testi
 		tables := append(slices.Repeat([]string{"items"}, 20), "items@ads")
 		node := twoModels{served: make(chan string, len(tables))}
 		s := New(node, nil, nil, partition.Shape{Partitions: 1, Groups: 1}, nil)
-		for range leastWindow / mostCharged {
-			if err := s.enqueue(proposal{entry: make([]byte, mostCharged), done: func(ledger.Outcome) {}}); err != nil {
+		large := make([]byte, mostCharged)
+		for range mostWindow / mostCharged {
+			if err := s.enqueue(proposal{entry: large, done: func(ledger.Outcome) {}}); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -139,13 +147,13 @@ func TestTrainersAreSlowedGentlyWhileTheFeedsLackCPUAndNeverStopped(t *testing.T
 				before := w.published.Load()
 				for range time.Second / group.TickEvery {
 					time.Sleep(group.TickEvery)
-					w.adjust(time.Since(began), 0, feedsLackCPU)
+					w.adjust(time.Since(began), Strain{CoresAreFull: true, FeedsAreBehind: feedsLackCPU})
 				}
 				rate = float64(w.published.Load() - before)
 			}
 			return rate
 		}
-		usual, soon, later, after := rateAfter(2, false), rateAfter(2, true), rateAfter(20, true), rateAfter(7, false)
+		usual, soon, later, after := rateAfter(2, false), rateAfter(3, true), rateAfter(20, true), rateAfter(7, false)
 		if usual < 0.99*offered || soon > 0.7*offered || soon < 0.4*offered || later < 0.9*leastRate || later > 1.1*leastRate || after < 0.99*offered {
 			t.Errorf("it took %.0f bytes a second, then %.0f and %.0f while the feeds lacked CPU, and %.0f afterwards", usual, soon, later, after)
 		}
@@ -160,12 +168,28 @@ func TestAWindowKeepsItsSizeThroughAPauseAndShrinksOnANodeThatHasGotSlower(t *te
 			for w.pass(w.taken.Load()); staysFull && w.room.free.Load() >= mostCharged; {
 				w.charge(mostCharged)
 			}
-			w.adjust(now, 0, false)
+			w.adjust(now, Strain{CoresAreFull: true})
 		}
 		return w.size
 	}
-	busy, idle, slow := runFor(2*time.Second, 10<<20, true), runFor(time.Minute, 0, false), runFor(2*time.Second, 1<<20, true)
-	if busy>>20 < 59 || busy>>20 > 60 || idle != busy || slow>>20 < 5 || slow>>20 > 6 {
+	busy, idle, slow := runFor(3*time.Second, 5<<20, true), runFor(time.Minute, 0, false), runFor(3*time.Second, 1<<19, true)
+	if busy != 50<<20 || idle != busy || slow != 5<<20 {
 		t.Errorf("its size was %d, then %d after a pause, and %d at a tenth of the speed", busy, idle, slow)
+	}
+}
+
+func TestANodeThatHasJustGainedAGroupIsNotThrottled(t *testing.T) {
+	s := New(nil, nil, nil, partition.Shape{Partitions: 2, Groups: 2}, nil)
+	now := time.Duration(0)
+	isThrottledAfter := func(span time.Duration, terms map[uint32]uint64) bool {
+		for end := now + span; now < end; now += group.TickEvery {
+			s.FollowTerms(now, terms)
+			s.Tick(now, Strain{CoresAreFull: true, FeedsAreBehind: true})
+		}
+		return s.window.throttle.room.free.Load() < unthrottled
+	}
+	one, both := map[uint32]uint64{0: 2}, map[uint32]uint64{0: 2, 1: 3}
+	if !isThrottledAfter(time.Minute, one) || isThrottledAfter(settlingTime, both) || !isThrottledAfter(time.Second, both) {
+		t.Errorf("it was wrong at %v", now)
 	}
 }

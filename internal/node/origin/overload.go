@@ -4,13 +4,17 @@ import (
 	"slices"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/node/intake"
 )
 
-// feedsLackCPU reports whether taking fewer rows would help to send those that have been acknowledged.
-// With cores to spare it would not: a connection can use only one, as in a region's first load.
-func (o *origin) feedsLackCPU() bool {
+// strain looks at the feeds only while the cores are full. Otherwise fewer rows would not help
+// them: a connection can use only one core, as in a region's first load.
+func (o *origin) strain() intake.Strain {
 	own := (*o.checkup.reports.Load())[o.self.Name]
-	return own != nil && own.Vitals.Slowdown > 0 && slices.ContainsFunc(o.replica.Peers(), (*replica.Peer).SenderIsBehind)
+	if own == nil || !own.Vitals.Slowdown.IsSevere() {
+		return intake.Strain{}
+	}
+	return intake.Strain{CoresAreFull: true, FeedsAreBehind: slices.ContainsFunc(o.replica.Peers(), (*replica.Peer).SenderIsBehind)}
 }
 
 // holdsBackTrainers reports whether any origin node publishes less than its trainers offer.
