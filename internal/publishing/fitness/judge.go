@@ -124,6 +124,7 @@ func (j *Judge) Step(now time.Duration, own Vitals, others map[string]*Report) *
 	switch inState := now - j.since; {
 	case j.state != Sick && hasSymptom:
 		j.evidence, j.wait = evidence, j.backoff.Next()
+		j.shedding.wasSlow = j.shedding.wasSlow || j.symptoms[slowMachine].Lasts()
 		j.move(now, Sick)
 		j.log.Warn("this node is sick, and hands its groups to the others", "evidence", evidence)
 	case j.state == Sick && !hasSymptom && j.backoffIsOver(inState, peers):
@@ -134,6 +135,7 @@ func (j *Judge) Step(now time.Duration, own Vitals, others map[string]*Report) *
 	case j.state == OnTrial && inState >= trialLength*j.symptomTimeout && j.isClear() && !j.slowPaths.yielding:
 		j.evidence, j.loneWitnessFrom = "", now+j.backoff.Longest
 		j.move(now, Healthy)
+		j.shedding.endTrial(now, own)
 		j.log.Info("this node has recovered, and takes its groups back")
 	case j.state == Healthy && inState >= j.backoff.First:
 		j.backoff.Reset()

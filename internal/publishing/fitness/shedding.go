@@ -19,7 +19,7 @@ const (
 	shedPublish = 150 * time.Millisecond
 	// glancesToShed in a row must have found such waits, for each group that goes. That gives the last one time to move.
 	glancesToShed = 2
-	// Among nodes that are all short of CPU, one must be this much slower again, since a quarter of a second is then a noisy sample.
+	// Among nodes whose cores are all full, one must be this much slower again, since a quarter of a second is then a noisy sample.
 	// Equal nodes on one core have differed by 4.4 times.
 	slowerAmongOverloaded = 5
 	// returnEvery lets a group that has come back show whether it is one too many.
@@ -34,6 +34,8 @@ type shedding struct {
 	// glanced is the last glance, and calm the last before those that found long waits, of which there have been strained.
 	glanced, calm moment
 	strained      int
+	// shedAt is when a group last went.
+	shedAt time.Duration
 	// isQueueing says that the last glance found publishes to queue at all.
 	isQueueing bool
 
@@ -42,6 +44,8 @@ type shedding struct {
 	backoff        health.Backoff
 	// returnedAt is when one last came back, or zero if one has gone since.
 	returnedAt time.Duration
+	// wasSlow says that the node has been found sick for its speed, and has not recovered since.
+	wasSlow bool
 }
 
 type moment struct {
@@ -72,9 +76,15 @@ func (j *Judge) Glance(now time.Duration, sample Sample, others func() map[strin
 	fresh := *j.report
 	fresh.Vitals.Pace.Publish = pace.Publish
 	isUrgent = !wasQueueing
-	if s.strained >= glancesToShed {
+	// Shorter waits count too once they begin to add up to a verdict, which would move all its groups at once.
+	symptom := j.symptoms[slowMachine]
+	nearsVerdict := symptom != nil && symptom.Level() > 0 && now-s.shedAt >= interval
+	if s.strained >= glancesToShed || nearsVerdict {
 		own := fresh.Vitals
-		own.Pace.Speed, own.Share = present.paceSince(s.calm).Speed, max(sample.LedShare, own.Share)
+		own.Share = max(sample.LedShare, own.Share)
+		if s.strained >= glancesToShed {
+			own.Pace.Speed = present.paceSince(s.calm).Speed
+		}
 		isUrgent = j.shedIfSlow(now, own, sample.Groups, inOrder(others())) || isUrgent
 		fresh.Shed = s.groups
 	}
@@ -85,7 +95,7 @@ func (j *Judge) Glance(now time.Duration, sample Sample, others func() map[strin
 // shedIfSlow gives up the last of the groups that the node leads, so that group 0, which has other duties, goes last.
 func (j *Judge) shedIfSlow(now time.Duration, own Vitals, led []int, peers []*Report) bool {
 	s := &j.shedding
-	if usual, _ := usualVitals(peers); isOverloaded(own, peers) && usual.Pace.Speed < slowerAmongOverloaded*muchSlower*own.Pace.Speed {
+	if usual, _ := usualVitals(peers); usual.Slowdown.IsSevere() && isOverloaded(own, peers) && usual.Pace.Speed < slowerAmongOverloaded*muchSlower*own.Pace.Speed {
 		return false
 	}
 	kept := slices.DeleteFunc(slices.Clone(led), func(group int) bool { return slices.Contains(s.groups, group) })
@@ -97,9 +107,17 @@ func (j *Judge) shedIfSlow(now time.Duration, own Vitals, led []int, peers []*Re
 	}
 	group := slices.Max(kept)
 	s.groups, s.returnAt = append(slices.Clip(s.groups), group), now+s.wait
-	s.calm, s.strained = s.glanced, 0
+	s.calm, s.strained, s.shedAt = s.glanced, 0, now
 	j.log.Warn("this node's machine is slow, and it hands one group to another", "group", group, "evidence", j.slowness.evidence)
 	return true
+}
+
+// endTrial leaves to the others the groups that a node has yet to lead, if its machine was slow. They then come back one at a time.
+func (s *shedding) endTrial(now time.Duration, own Vitals) {
+	if s.wasSlow {
+		s.groups, s.returnAt = own.Awaited, now
+		s.wait, s.wasSlow = max(s.wait, s.backoff.First), false
+	}
 }
 
 // takeBack follows each step of the judge.

@@ -49,9 +49,11 @@ func newShedder() *shedder {
 	return s
 }
 
-func (s *shedder) led() []int {
-	return slices.DeleteFunc([]int{0, 4, 8, 12}, func(group int) bool { return s.report.State == sick || slices.Contains(s.report.Shed, group) })
+func (s *shedder) leavesToOthers(group int) bool {
+	return s.report.State == sick || s.report.State == fitness.OnTrial && group != 12 || slices.Contains(s.report.Shed, group)
 }
+
+func (s *shedder) led() []int { return slices.DeleteFunc([]int{0, 4, 8, 12}, s.leavesToOthers) }
 
 func (s *shedder) peers() map[string]*fitness.Report {
 	return map[string]*fitness.Report{"a": {Vitals: s.peer}, "b": {Vitals: s.peer}, "c": {Vitals: s.peer}}
@@ -77,6 +79,7 @@ func (s *shedder) run(span time.Duration) {
 		s.work.Publishing += time.Duration(len(led)) * wait
 		share := float64(len(led)) / allGroups
 		sample := fitness.Sample{InTouch: true, Commit: wait, Groups: led, Share: share, LedShare: share, Work: s.work}
+		sample.Awaited = slices.DeleteFunc([]int{0, 4, 8, 12}, func(group int) bool { return !s.leavesToOthers(group) })
 		s.recorder.Add(s.now, sample)
 		if report, _ := s.judge.Glance(s.now, sample, s.peers); report != nil {
 			s.adopt(report)
@@ -185,5 +188,40 @@ func TestABusyNodeThatGetsThroughLittleIsStillSick(t *testing.T) {
 	s.run(2 * symptomTimeout)
 	if !s.wasSick {
 		t.Errorf("it says %+v", s.report)
+	}
+}
+
+func TestASlowNodeAmongVirtualMachinesShedsWhatItMustAndIsNotSick(t *testing.T) {
+	for name, queued := range map[string]time.Duration{"long waits": 700 * time.Millisecond, "short waits": 100 * time.Millisecond} {
+		s := newShedder()
+		s.speed, s.room, s.queued, s.slowdown, s.peer.Slowdown = 0.5, 3, queued, 1.8, 1.4
+		if s.run(time.Minute); len(s.led()) != 3 || s.wasSick {
+			t.Errorf("%s: it leads %v; sick: %t", name, s.led(), s.wasSick)
+		}
+	}
+}
+
+func TestANodeThatWasSickForItsSpeedTakesItsGroupsBackOneAtATime(t *testing.T) {
+	s := newShedder()
+	s.speed, s.room = 0.2, 0
+	s.run(symptomTimeout + 6*time.Second)
+	s.speed, s.room = 1, ownGroups
+	for led, since := 0, s.now; led < ownGroups; s.run(time.Second / 4) {
+		switch now := len(s.led()); {
+		case s.now > time.Hour || now > led+1 || now > led && s.now-since < 2*time.Second:
+			t.Fatalf("it leads %d groups at %v, and led %d from %v", now, s.now, led, since)
+		case now > led:
+			led, since = now, s.now
+		}
+	}
+}
+
+func TestAStandInHasLessRoomThanAnEqualMachineAndMoreThanAFarSlowerOne(t *testing.T) {
+	node := func(speed, led float64) *fitness.Report {
+		return &fitness.Report{Vitals: fitness.Vitals{Pace: fitness.Pace{Load: usualLoad, Led: led * usualLoad / 2, Speed: speed * usualSpeed}}}
+	}
+	usual, standIn, slow := node(1, 1), node(1, 1.5), node(0.5, 1)
+	if !standIn.HasLessRoomThan(usual) || !slow.HasLessRoomThan(standIn) || usual.HasLessRoomThan(usual) || usual.HasLessRoomThan(standIn) {
+		t.Error("a group would go to the wrong one")
 	}
 }

@@ -69,13 +69,16 @@ const (
 	lighterLoad = 0.6
 )
 
-// SlowerThan reports whether one node's machine is known to be clearly slower than another's. Either report may be nil.
-func (r *Report) SlowerThan(other *Report) bool {
-	if r == nil || other == nil || r.Vitals.Pace.Speed == 0 {
+// HasLessRoomThan reports whether one node is known to be clearly busier than another, for a slower machine or for more groups. Either report may be nil.
+func (r *Report) HasLessRoomThan(other *Report) bool {
+	if r == nil || other == nil || r.Vitals.Pace.Speed == 0 || other.Vitals.Pace.Speed == 0 {
 		return false
 	}
-	return other.Vitals.Pace.Speed >= slower*r.Vitals.Pace.Speed
+	return r.Vitals.Pace.effort() >= slower*other.Vitals.Pace.effort()
 }
+
+// effort is in proportion to how busy a node is. A byte costs its leader about twice what it costs a follower.
+func (p Pace) effort() float64 { return max(p.Load+2*p.Led, leastLoad) / p.Speed }
 
 // slowMachine names the symptom of [slowness].
 const slowMachine = "slow machine"

@@ -29,6 +29,8 @@ type Vitals struct {
 	Share float64
 	// Groups lists those groups, as of the last [Sample].
 	Groups []int
+	// Awaited is the last [Sample]'s.
+	Awaited []int `json:"-"`
 	// Ages is what the relays have told it: by region, for each group, the age of the frontier
 	// of the group's freshest partition. It is negative if that is not known.
 	Ages map[string][]time.Duration
@@ -69,6 +71,8 @@ type Sample struct {
 	MissingEntries uint64
 	// AwaitsGroup says that there is a group for it to be tried with, and that it does not lead that.
 	AwaitsGroup bool
+	// Awaited lists the groups in which it has the first seat, and that it does not lead.
+	Awaited []int
 	// InTouch says that some other origin node has lately answered it.
 	InTouch bool
 	// Publishers counts the clients that have been connected to publish for at least [SteadyPublisher].
@@ -132,6 +136,7 @@ func (r *Recorder) Take(connections map[string][]budget.Progress, budgets map[st
 		InTouch:     r.last.InTouch,
 		Publishers:  r.last.Publishers,
 		Groups:      r.last.Groups,
+		Awaited:     r.last.Awaited,
 		AwaitsGroup: r.last.AwaitsGroup,
 		Deposed:     r.last.Depositions > r.first.Depositions,
 		Share:       r.sum.Share / float64(r.samples),

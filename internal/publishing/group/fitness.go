@@ -92,12 +92,12 @@ func (l *leadership) isFitVoter(now time.Duration, s seat) bool {
 	return s.Voter && l.member.seated(now, s.Node) && !l.member.answers[s.Node].Unfit
 }
 
-// hasQuickerSuccessor reports whether a fit voter has a clearly quicker machine than the one in some seat.
-func (l *leadership) hasQuickerSuccessor(now time.Duration, place int) bool {
+// hasBetterSuccessor reports whether a fit voter has clearly more room for the group than the one in some seat.
+func (l *leadership) hasBetterSuccessor(now time.Duration, place int) bool {
 	m := l.member
 	reportOf := func(s seat) *fitness.Report { return m.node.othersFitness[s.Node].report }
 	return slices.ContainsFunc(m.membership.Seats[:], func(other seat) bool {
-		return l.isFitVoter(now, other) && reportOf(m.membership.Seats[place]).SlowerThan(reportOf(other))
+		return l.isFitVoter(now, other) && reportOf(m.membership.Seats[place]).HasLessRoomThan(reportOf(other))
 	})
 }
 
@@ -106,9 +106,11 @@ func (l *leadership) hasQuickerSuccessor(now time.Duration, place int) bool {
 // A handover first sends the successor the rest of the log, and that may be just what does not
 // get through, while heartbeats do. But then the leader's log is the longest, and it will
 // vote for nobody. So both other voters must be up, to elect one of themselves.
+//
+// The time counts from when there is a fit voter. An election stops the group for a second, and a handover does not.
 func (l *leadership) mustStepDown(now time.Duration) bool {
 	m := l.member
-	if !m.unfit() || now-l.fitAt < handoverTimeout || now < m.election.mayStepDownAt {
+	if !m.unfit() || now-max(l.fitAt, l.aloneAt) < handoverTimeout || now < m.election.mayStepDownAt {
 		return false
 	}
 	others, hasSuccessor := 0, false
@@ -169,6 +171,9 @@ func (n *Node) Sample(now time.Duration) fitness.Sample {
 	}
 	var lags []time.Duration
 	for _, g := range n.groups {
+		if m := g.member; m != nil && m.leadership == nil && g.known.Seats[0].Node == g.name() {
+			sample.Awaited = append(sample.Awaited, g.number)
+		}
 		switch m := g.member; {
 		case m == nil || m.phase != running || m.admission == silent:
 		case m.leadership != nil:

@@ -170,3 +170,22 @@ func TestRandomVerdictsAmongFaults(t *testing.T) {
 		}
 	}
 }
+
+func TestASickLeaderHandsOverToANodeThatRecoversAndCausesNoElection(t *testing.T) {
+	script(t, 3, 1, func(w *world) {
+		first, second, third := w.machines[0], w.machines[1], w.machines[2]
+		w.await(5*time.Second, w.leads(first))
+		second.declare(fitness.Sick)
+		third.declare(fitness.Sick)
+		w.run(time.Second)
+		first.declare(fitness.Sick)
+		w.run(10 * time.Second)
+		first.losesEntries = true // so that no handover is quicker than the next tick
+		second.declare(fitness.Healthy)
+		w.expectNoElection(time.Second)
+		first.losesEntries = false
+		w.await(5*time.Second, w.leads(second))
+		first.declare(fitness.Healthy)
+		third.declare(fitness.Healthy)
+	})
+}

@@ -40,6 +40,8 @@ type leadership struct {
 	furthestAt time.Duration
 	// fitAt is the last tick at which the node was fit to lead, and transferUntil when its last handover times out.
 	fitAt, transferUntil time.Duration
+	// aloneAt is the last tick at which every other voter that answered was unfit too.
+	aloneAt time.Duration
 	// compareAt is the earliest time for the next round of digests, and auditAfter the round that an audit waits for.
 	compareAt time.Duration
 	// recompareAt is when a dispute calls for another.
@@ -92,6 +94,8 @@ func (l *leadership) lead(now time.Duration) {
 	l.promote()
 	if !m.unfit() {
 		l.fitAt = now
+	} else if !slices.ContainsFunc(m.membership.Seats[:], func(s seat) bool { return l.isFitVoter(now, s) }) {
+		l.aloneAt = now
 	}
 	if !l.outreached(now) {
 		l.furthestAt = now
@@ -140,12 +144,12 @@ func (l *leadership) wouldLeadBetter(now time.Duration, a *answer, place int) bo
 	case a.Unfit:
 		return false
 	case m.unfit():
-		// The first to answer would do, but one that is warm, reaches as far and is quick is given time to answer too.
+		// The first to answer would do, but one that is warm, reaches as far and has room is given time to answer too.
 		isReady := a.Warm && a.Reach >= m.condition.Reach
 		if now-l.fitAt > 2*askIdly {
 			return isReady || a.Reach > 0
 		}
-		return isReady && !l.hasQuickerSuccessor(now, place)
+		return isReady && !l.hasBetterSuccessor(now, place)
 	case a.Reach > m.condition.Reach && now-l.furthestAt > settleTime:
 		return true
 	}
