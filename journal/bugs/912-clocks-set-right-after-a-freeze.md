@@ -26,4 +26,4 @@ A node that has never heard the origin's clock, either itself or through its rel
 That is two more readings of a clock for each call, and was not measured.
 
 **Tests.** `TestANodeWhoseClockIsSetRightAfterAFreezeServesAFrozenCallerNoOldRows` was an expected failure, and now passes in five forms. `TestAStepOfWallClocksWithNoFreezeCostsNoReadiness` has the first two rows, and `TestNoNewMarkVouchesForAProofFromBeforeTheHostsAndTheOriginsClocksWereStepped` the third, with a real host.
-The audit's `clocks` held on seed 96333, with 91 steps.
+The audit's `clocks` held on seed 96333, with 91 steps. The lab's `tangle` passed at 12 MB. That is one run each.
