@@ -13,7 +13,7 @@ Each of these made a row dearer because the node was behind.
 | **The node took all that it was offered.** Once 128 MB were proposed, each trainer and group got a goroutine and a copy of its rows, up to 256 MB more | 18,000 goroutines on each node. The collector took 25% of the CPU, with three cycles a second and pauses of 10 to 20 ms | A window |
 | Those entries fell out of Raft's cache, and were read back from the log under the node's lock | 29% of all bytes allocated | The window. It fell to 3% |
 | **`auto` took the reduced rate for room on the link,** and chose finer grids | After 20 s of overload it chose exact rows again | No grid gets finer while any node holds trainers back |
-| **The senders waited for cores,** so regions fell back to backlogs | A sender was always runnable, and got a tenth of a core. The link was 8 to 60% used | The window shrinks while a sender is behind |
+| **The senders waited for cores,** so regions fell back to backlogs | A sender was always runnable, and got a tenth of a core. The link was 8 to 60% used | A throttle, while a sender is behind |
 | The check for overtaking took one probe for each 8,192 rows that had passed a request | 4.5 to 6% of the CPU, against under 1% | One table for each group |
 | A heap that grew was moved into huge pages | 8% of the core in `origin-overload` | No moves while trainers are held back |
 
@@ -27,31 +27,33 @@ Each of these made a row dearer because the node was behind.
 | Limit all unanswered bytes | Not built. One stuck group would fill the limit, and hold up the others |
 | Give bytes back after a fixed time | Not built. On a slow node that alone admits more than it can do |
 | Limit only work that waits for a core | Not built. Most of the 128 MB was waiting for followers, or for the node's lock |
-| **Limit the bytes taken since the newest request that was answered, to what the node gets through in 0.3 s** | Chosen |
+| **Limit the bytes taken since the newest request that was answered, to what the node gets through in 0.5 s** | Chosen |
 
-Counting from the newest answer ignores a stuck group for as long as any other answers. If none does for 0.3 s, the window opens again. Twice the log's sync time is added to the 0.3 s, so that a slow disk keeps its rate.
+Counting from the newest answer ignores a stuck group for as long as any other answers. If none does for 0.5 s, the window opens again. It is from 4 to 64 MB.
+It shrinks only once it has been full for a second on a node whose cores are full, so slow disks, distant followers and trainers that step together keep their rate.
 A reader waits before it checks a message, in one line for each model, so the queue forms in the sockets and the trainers. Openings do not wait.
 
 Three things went wrong in building it.
 
 - It first reopened whenever the mark of the newest answer had not moved. A reopening moves that mark past all that is in flight, so it then reopened for ever. A simulated slow disk held one request for 2.2 s.
-- It follows the quickest group. With the window alone, slower groups still filled the 128 MB, and 4,700 goroutines came back. It now shrinks when three quarters of that are taken.
-- It first shrank on an idle node too, so trainers that step together would have begun each step at 4 MB. It now shrinks only after it has been full for the whole 0.3 s.
+- It follows the quickest group. Slower groups could still fill the 128 MB, and what then waited for room was not counted, so 4,700 goroutines came back. That now counts.
+- It first shrank on any node, and allowed for a slow disk by timing the log. Asking whether the cores are full is simpler, and covers slow followers too.
 
 ## Feeds first
 
 [Turns](taking-rows-last.md) give way only in Go's queue. The kernel shares cores equally among threads, and a sender was one of about 30.
+A sender is *behind* if rows have waited on its connection for 0.2 s, and it has left its link unused for three quarters of that time. Both were measured already, for judging sick nodes.
 
 | option | verdict |
 |---|---|
 | Take less whenever threads wait for cores | Not built. A busy neighbour would then hold the node at its least rate for good, though its feeds kept up |
 | Take less whenever a feed is late | Not built. A full link or a slow relay would slow trainers |
-| **Take less while a connection has had rows waiting for 0.2 s, has left its link unused for three quarters of that time, and the process is short of CPU** | Chosen |
+| Lower a ceiling on the window by a fifth at each tick, to 1 MB, while a sender is behind and the process waits for cores at all | **Lost,** and is in `4a93fa4b`. In `crowd` the window swung between 1 and 90 MB every 4 s, and each rush overfilled the link. On [24 machines](slow-machines-among-many.md) it made publishes take 5 s |
+| **Lower a rate by 30% a second, once a sender has been behind for a second on a node whose cores are full** | Chosen |
 
-All three signs were measured already, for judging sick nodes. The last keeps a first load, which can use only one core, from slowing trainers on a node with idle cores.
-The window falls by a fifth at each tick, to 1 MB at least, and rises by a tenth.
+The rate stays above 8 MB a second, and rises again ever faster. Nothing is throttled for 5 s after a node has gained a group.
 
-**Its cost.** On a node that is short of CPU, a region that catches up over a link wider than one core can fill now slows trainers, down to 1 MB in flight. An audit that the sender cannot keep up with does too.
+**Its cost.** On a node whose cores are full, a region that catches up over a link wider than one core can fill now slows trainers. So does an audit that the sender cannot keep up with.
 
 ## Writers that share hot rows
 
