@@ -9,6 +9,7 @@ from torch import nn, optim
 
 import freshet.torch
 from freshet.local import Cluster
+from freshet.torch import row_sums
 from freshet.torch.writes import counter_of
 
 IDS = torch.arange(10)
@@ -386,3 +387,35 @@ def test_a_change_of_a_buffer_that_does_not_travel_is_refused_unless_it_is_liste
 def test_a_wrong_option_is_named(publisher, options, message):
     with pytest.raises((TypeError, ValueError), match=message):
         freshet.torch.attach(publisher, [], {"scaled": with_scale()}, **options)
+
+
+@pytest.mark.parametrize("lookup", ["trained", "evaluated", "by keyword", "of a subclass"])
+def test_a_large_table_under_max_norm_publishes_each_renorm_and_is_read_whole_only_if_it_must(
+    publisher, reader, eventually, monkeypatch, lookup
+):
+    class Shifted(nn.Embedding):
+        def forward(self, ids):
+            return super().forward(ids + 50)
+
+    monkeypatch.setattr("freshet.torch.sources._SMALL_ON_CPU", 0)
+    monkeypatch.setattr("freshet.mirror._SWEEP_PERIOD", 1e9)
+    monkeypatch.setattr("freshet.mirror._LONGEST_SWEEP", 1e9)
+    summed, sums_of = [], row_sums._sums_of
+    monkeypatch.setattr(row_sums, "_sums_of", lambda matrix: summed.append(len(matrix)) or sums_of(matrix))
+    items = (Shifted if lookup == "of a subclass" else nn.Embedding)(3000, 8, sparse=True, max_norm=0.5)
+    optimizer = optim.SGD(items.parameters(), lr=0.1)
+    with freshet.torch.attach(publisher, optimizer, {"items": items}, every=0):
+        for step in range(5):
+            summed[:] = summed if step > 1 else []
+            optimizer.zero_grad()
+            items(IDS + 100 * step).sum().backward()
+            with torch.no_grad():  # These rows are in no gradient.
+                if lookup == "by keyword":
+                    items(input=IDS + 1000 + 100 * step)
+                elif lookup != "trained":
+                    items(IDS + 1000 + 100 * step)
+            optimizer.step()
+        expected = items.weight.detach().clone()
+        items(IDS[:0])
+        eventually(lambda: torch.equal(torch.from_numpy(reader.lookup("items", range(3000)).weights()), expected))
+        assert (3000 in summed) == (lookup in ("by keyword", "of a subclass"))

@@ -30,7 +30,7 @@ _CLOSURE_FIRST = ("torch.", "torchrec.", "lightning.", "lightning_fabric.", "pyt
 class Listener(Protocol):
     def before_step(self, optimizer: Optimizer, has_closure: bool) -> None: ...
     def after_step(self, optimizer: Optimizer) -> None: ...
-    def before_forward(self, module: nn.Module, is_training: bool) -> None: ...
+    def before_forward(self, module: nn.Module, arguments: tuple[Any, ...], is_training: bool) -> None: ...
     def after_replay(self) -> None: ...
 
 
@@ -130,20 +130,20 @@ def _forward_hook_id() -> int:
         return handle.id
 
 
-def _before_forward(module: nn.Module, _: object) -> None:
+def _before_forward(module: nn.Module, arguments: tuple[Any, ...]) -> None:
     """A compiled module is heard as it is called. Inside compiled code this does nothing, and so breaks no graph."""
     if not torch.compiler.is_compiling():
-        _tell_of_forward(module)
+        _tell_of_forward(module, arguments)
 
 
 @untraced
-def _tell_of_forward(module: nn.Module) -> None:
+def _tell_of_forward(module: nn.Module, arguments: tuple[Any, ...]) -> None:
     is_traced = torch._C._get_tracing_state() or torch._C._are_functorch_transforms_active() or _is_traced_by_fx()
     if is_traced or in_backward_pass():  # Activation checkpointing runs forward passes inside that.
         return
     is_training = torch.is_grad_enabled() and getattr(module, "training", False)
     for listener in tuple(_waiting):
-        listener.before_forward(module, is_training)
+        listener.before_forward(module, arguments, is_training)
 
 
 def _is_traced_by_fx() -> bool:

@@ -14,6 +14,7 @@ from freshet.changes import CHUNK
 from freshet.torch.writes import WriteCounter, address_of, counter_of
 
 _WORDS = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int32}
+_MOST_WRITES = 64
 
 
 class RowSums:
@@ -32,7 +33,9 @@ class RowSums:
         self._sums, self._stepped = None, []
 
     def note_step(self, rows: torch.Tensor) -> None:
-        """A step has written to the weight once, and only to these rows."""
+        """A step, or a lookup under max_norm, writes to the weight once, and only to these rows."""
+        if len(self._stepped) >= _MOST_WRITES:  # A long evaluation would keep all its ids.
+            self.forget()
         if self._sums is not None:
             self._stepped.append(rows)
             self._writes += 1

@@ -269,6 +269,12 @@ class EmbeddingRows(Matrix):
             self.mark_all()
         self.notice_edits()
 
+    def note_write(self, rows: torch.Tensor) -> None:
+        """The weight gets one write, to these rows. After any write that is not noted, all rows count as moved."""
+        self.mark(rows)
+        self.accept_one_edit()
+        self.sums.note_step(rows)
+
     def _check_rows(self, rows: torch.Tensor | slice) -> None:
         weight = self.module._parameters.get("weight")
         if self.checks_sums and weight is not None and self.sums.differ(weight, rows):

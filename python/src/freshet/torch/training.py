@@ -11,6 +11,7 @@ from typing import Any
 
 import torch
 from torch import nn
+from torch.nn.modules import module as module_hooks
 from torch.nn.utils import parametrize
 from torch.optim import SGD, Adagrad, Optimizer, SparseAdam
 from torch.utils.hooks import RemovableHandle, unserializable_hook
@@ -39,6 +40,7 @@ from freshet.torch.sources import (
 from freshet.torch.streams import Streams
 from freshet.torch.unsaved import leave_out
 from freshet.torch.watchdog import Watchdog
+from freshet.torch.writes import is_plain
 
 #: For how many seconds weights must have stood as a step left them, before an evaluation shows that the update is over.
 _SETTLED_AFTER = 2.0
@@ -140,6 +142,11 @@ class OptimizerMirror(Mirror):
         self._has_no_optimizer = not optimizers
         self._rows = embeddings
         self._layers = towers
+        #: By a module's id, the tables under max_norm whose lookups are all heard, so that no step reads them whole.
+        self._renormed: dict[int, list[EmbeddingRows]] = {}
+        for source in embeddings:
+            if _renorms(source.module) and source.module.sparse and not source.is_small():
+                self._renormed.setdefault(id(source.module), []).append(source)
         leave_out(options.unpublished, [tower.unsaved for tower in towers])
         self._modules: list[nn.Module] = [source.module for source in embeddings]
         self._modules += [tower.module for tower in towers]
@@ -229,7 +236,7 @@ class OptimizerMirror(Mirror):
         for source in self._rows:
             source.sums.forget()
 
-    def before_forward(self, module: nn.Module, is_training: bool) -> None:
+    def before_forward(self, module: nn.Module, arguments: tuple[Any, ...], is_training: bool) -> None:
         if threading.get_ident() != self._trainer:
             return
         if self._has_no_optimizer and module in self._modules and not self._device.is_recording():
@@ -241,6 +248,9 @@ class OptimizerMirror(Mirror):
         if _renorms(module) and self._edits.is_watching and self._can_use_the_device():
             with self._in_order():
                 self._edits.allow_renorm(module.get_parameter("weight"))
+        for source in self._renormed.get(id(module), ()):
+            if (ids := _renormed_rows(module, arguments)) is not None and self._can_use_the_device():
+                source.note_write(ids.reshape(-1).long().clamp(0, source.rows - 1))
 
     def _before_training_forward(self, module: nn.Module) -> None:
         called = self._mirrored_in(module)
@@ -382,11 +392,9 @@ class OptimizerMirror(Mirror):
                 continue
             moved.append(source)
             gradient, group = trained[0].grad, groups[id(trained[0])]
-            is_plain = not parametrize.is_parametrized(source.module)
-            if is_plain and gradient is not None and _moves_only_its_rows(gradient, optimizer, group):
-                source.mark(gradient._indices()[0])
-                source.accept_one_edit()
-                source.sums.note_step(gradient._indices()[0])
+            is_direct = not parametrize.is_parametrized(source.module)
+            if is_direct and gradient is not None and _moves_only_its_rows(gradient, optimizer, group):
+                source.note_write(gradient._indices()[0])
             else:
                 source.mark_all()
                 source.sums.forget()
@@ -407,7 +415,7 @@ class OptimizerMirror(Mirror):
         self._hooks.callback(self._forget_sums)
         self._hooks.callback(self._buffer_edits.close)
         self._hook_gradients()
-        if self._has_no_optimizer:
+        if self._has_no_optimizer or self._renormed:
             moments.wait_for_forward(self)
 
     def _hook_gradients(self) -> None:
@@ -469,7 +477,7 @@ class OptimizerMirror(Mirror):
         self._close_update()
 
     def _close_update(self) -> None:
-        if not self._has_no_optimizer and not self._edits.is_watching:
+        if not (self._has_no_optimizer or self._renormed or self._edits.is_watching):
             moments.stop_waiting(self)
         self._steppers, self._steppers_since_backward, self._stepped_tensors = [], [], []
         self._evaluation_due = math.inf
@@ -560,6 +568,14 @@ def _renorms(module: nn.Module) -> bool:
     """Whether a call of it writes to its weight."""
     is_embedding = isinstance(module, nn.Embedding | nn.EmbeddingBag)
     return is_embedding and module.max_norm is not None and isinstance(module._parameters.get("weight"), nn.Parameter)
+
+
+def _renormed_rows(module: nn.Module, arguments: tuple[Any, ...]) -> torch.Tensor | None:
+    """The ids of a call that will write to those rows once. A subclass or a hook could look others up."""
+    is_stock = type(module) in (nn.Embedding, nn.EmbeddingBag) and "forward" not in vars(module)
+    is_hooked = bool(module._forward_pre_hooks) or len(module_hooks._global_forward_pre_hooks) > 1
+    ids = arguments[0] if arguments and is_stock and not is_hooked and _renorms(module) else None
+    return ids if type(ids) is torch.Tensor and not ids.is_nested and is_plain(ids) and ids.numel() else None
 
 
 def _rows_to_compare(source: EmbeddingRows, tensor: torch.Tensor, *, has_moved: bool) -> torch.Tensor | None:
