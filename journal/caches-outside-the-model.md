@@ -54,6 +54,8 @@ The rule never compares values, so `math.exp(weight.item())` and a model that sc
 
 `item` reaches an operator, but `tolist` and `numpy` do not. A profile function hears those, in traced calls of code that names them. Under another profiler they are not heard.
 
+**A mistake.** The first version made the search go on past code that computes names, to find more numbers. A model whose arguments led into pytest then took over a minute for each refresh. The search stops there again, so the numbers of such code are not judged.
+
 | option, reasoned about | why not |
 |---|---|
 | Refuse every `item()` on a result of weights | Most models do that with their scores or a learned scale. |

@@ -15,6 +15,7 @@ from torch import nn
 
 import freshet.torch
 from freshet.local import Cluster
+from freshet.torch.closures import within_reach
 
 X, ITEMS = (torch.randn(3, 4, generator=torch.Generator().manual_seed(seed)) for seed in (0, 1))
 REFUSAL = "has left numbers outside the model"
@@ -198,3 +199,16 @@ def test_a_cache_of_numbers_that_an_untraced_call_has_filled_raises(ranker, retr
     ranker.refresh()
     with pytest.raises(ValueError, match=REFUSAL):
         ranker(score, X)
+
+
+def test_a_search_ends_at_the_first_code_that_computes_names():
+    """Such code is often a framework's, and leads to most of the process."""
+
+    def computing(beyond=ITEMS):
+        return globals()[beyond]
+
+    seen = []
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("freshet.torch.closures._referents_in_libraries_too", lambda value: seen.append(value) or [])
+        assert within_reach([ITEMS, computing]) is None
+    assert seen == []

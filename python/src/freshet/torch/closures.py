@@ -38,14 +38,17 @@ _LIBRARIES = sys.stdlib_module_names | {"fbgemm_gpu", "freshet", "numpy", "torch
 _COMPUTED_NAMES = {"globals", "eval", "exec", "__import__", "import_module", "__globals__", "_getframe"}
 
 
-def within_reach(roots: Iterable[object], without: Iterable[object] = ()) -> list[Any]:
-    """All that the objects or their code can reach by name, other than through the objects in without."""
-    return list(_reachable(list(roots), {id(each): each for each in without}, _referents_in_libraries_too))
+def within_reach(roots: Iterable[object], without: Iterable[object] = ()) -> list[Any] | None:
+    """All that the objects or their code can reach, other than through those in without.
 
-
-def could_reach_more(objects: Iterable[object]) -> bool:
-    """Whether any function among them may compute the name of a variable."""
-    return any(type(each) is types.FunctionType and _computes_names(each) for each in objects)
+    It returns None as soon as the code could reach more. Going on could lead through a whole framework, for minutes.
+    """
+    found = []
+    for value in _reachable(list(roots), {id(each): each for each in without}, _referents_in_libraries_too):
+        if type(value) is types.FunctionType and _computes_names(value):
+            return None
+        found.append(value)
+    return found
 
 
 def data_of(owners: Iterable[object]) -> Iterator[object]:

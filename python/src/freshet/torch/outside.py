@@ -19,7 +19,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 import torch
 
-from freshet.torch.closures import could_reach_more, data_of, values_of, within_reach
+from freshet.torch.closures import data_of, values_of, within_reach
 from freshet.torch.kept_numbers import KeptNumbers, Numbers, numbers_in
 from freshet.torch.masks import Shapes, cached_entries, tensors_in_result
 from freshet.torch.old_weights import OldWeights
@@ -115,8 +115,7 @@ class Outside:
     def search(self, model: object, *, is_retry: bool = False) -> list[Storage] | None:
         """What the model's code can reach outside it that is not trusted, or None if that cannot be told."""
         objects = within_reach(self._roots(model))
-        self._names_a_taking = self._names_a_taking or not _NAMES_OF_TAKINGS.isdisjoint(names_in(objects))
-        if could_reach_more(objects):
+        if objects is None:
             if not self._has_warned:
                 _log.warning(
                     "the ranker's calls are traced, and not compiled, because the model's code may compute the names "
@@ -125,6 +124,7 @@ class Outside:
             self._has_warned = True
             return None
         self.shapes.note_code(objects)
+        self._names_a_taking = self._names_a_taking or not _NAMES_OF_TAKINGS.isdisjoint(names_in(objects))
         if not self._has_looked:  # No call has come yet.
             return []
         known = self.fixed.union(map(storage_of, tensors_of([model])))

@@ -21,8 +21,11 @@ def read_back(roots: Sequence[object]) -> list[Any]:
     """What the roots' code can reach and read. That leaves out their own data, and the entries of cached functions.
 
     A cached function gets weights only through its arguments, and those are other objects after a refresh.
+    Nothing is returned for code that may compute the names of variables, since that cannot be searched.
     """
     objects = within_reach(roots)
+    if objects is None:
+        return []
     functions = [each for each in objects if type(each) is types.FunctionType and _is_users(each)]
     cached = [each for each in objects if type(each) is _CACHED_FUNCTION]
     uses = [use for function in functions for use in _uses_in(function)]
@@ -31,7 +34,7 @@ def read_back(roots: Sequence[object]) -> list[Any]:
     written_names = {key for key, _, _ in uses if key not in read}
     for kind in [each for each in objects if issubclass(type(each), type)]:
         logs += [value for name, value in class_attributes(kind) if name in written_names]
-    reached = within_reach([*roots, *functions], without=[*logs, *cached])
+    reached = within_reach([*roots, *functions], without=[*logs, *cached]) or []
     own = set(map(id, data_of(roots)))
     return [each for each in reached if id(each) not in own]
 
