@@ -7,3 +7,4 @@
 **Fix.** The error has `ready_partitions`. The audit takes a Python reader's refusals from that, as it takes a Go reader's from the calls that it overhears. The checker is unchanged.
 
 **Test.** `test_a_lookup_gets_every_row_that_some_host_can_answer_for` checks the list.
+The audit's `python` then held on that seed, in one run.

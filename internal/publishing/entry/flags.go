@@ -22,7 +22,12 @@ const (
 	ExactAfter
 	// yields says that 8 bytes come before the flags: Publish.YieldsAbove.
 	yields
+	// NoNewRows refuses the writes of rows that do not exist, since the group has reached its capacity.
+	NoNewRows
 )
+
+// packed says that the values are as package packing has them; see packed.go.
+const packed Flags = 1 << 6
 
 // Provisional has the next write of each row so far take a version, even if its bytes stay. Every new rescue has it.
 const Provisional Flags = 1 << 7
