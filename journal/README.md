@@ -50,6 +50,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A ranker scores as its trainer does, or something raises](scoring-as-the-trainer.md)
 - [A call that reads a replaced weight raises](replaced-weights.md)
 - [A call is traced from where it takes a weight](tracing-from-a-taking.md) (replaced)
+- [The Go reader as a C library](a-c-library.md)
 - [A cache outside the model is judged where it is read](caches-outside-the-model.md)
 - [Tries at breaking the mirror, the import and the ranker](tries-against-the-adapters.md)
 - [Relays and hosts keep checkpoints, and no log](relay-and-host-disks.md)

@@ -110,3 +110,5 @@ All are under `python/tests/torch`.
 
 - `test_a_step_in_a_block_does_not_wait_for_the_gpu[True]` and `test_only_an_edit_raises_though_it_is_still_queued_on_a_side_stream[False-True]` did not see their last update published. Each ends on the weights that the case before it had left in a shared cluster, and trains for less time than the mirror takes to begin. The mirror then rightly finds nothing to publish. A second model came to the same view by reading. Each test now has its own cluster.
 - `test_a_call_that_spans_refreshes_keeps_its_weights_and_then_frees_them` had the right scores, but 4,918,784 bytes allocated after its third round, against 4,918,272 after its first. A tower takes 2 MiB, so the weights were freed. Whether one small tensor leaks at each refresh is not known. The test is unchanged.
+
+**The 512 bytes were found later, on a CPU.** The same test, with the GPU's calls stubbed out, kept one extra tensor of eight scores from its second round on, and never more. PyTorch's smallest block on a GPU has 512 bytes. The holder was no part of the `Ranker`. The test closes a mirror, and `in_signal_handler` read `f_locals` of every calling frame. Before Python 3.13 that leaves a snapshot in the frame, which had the last round's `scores`. So each flush also kept a training loop's last batch alive until the next. The snapshot is now emptied, and the extra tensor is gone: `test_a_look_for_a_signals_handler_keeps_no_variable_of_its_callers_alive`. The GPU tests have still not run again.

@@ -12,4 +12,4 @@
 
 **Cost.** `attach` hands over 48 million weights at once, where it did 64. Each row of a load is sorted and copied once more.
 
-No fix of what is left was built, for lack of time.
+**An option that was not built.** While a load is paced, the mirror could compare [row sums](761-noise-on-untrained-rows.md) once a second, and send the rows that have changed as training. But under Adam or weight decay nearly all rows change, so the whole load would pass the pacer, and could make regions refuse. It needs a limit on those rows, and a measurement.

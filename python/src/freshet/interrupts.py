@@ -7,10 +7,12 @@ import inspect
 import itertools
 import logging
 import signal
+import sys
 import threading
 import traceback
 from collections.abc import Callable, Iterable
 from types import FrameType
+from typing import Any
 
 #: Closing takes milliseconds, unless something was left so.
 _JOIN_TIMEOUT = 5.0
@@ -71,7 +73,8 @@ def _has_a_handler(frames: Iterable[FrameType]) -> bool:
     """
     installed = {int(number): getattr(signal.getsignal(number), "__code__", None) for number in signal.valid_signals()}
     for frame in frames:
-        names, rest, _, values = inspect.getargvalues(frame)
+        names, rest, _ = inspect.getargs(frame.f_code)
+        values = _variables_of(frame)
         named = [values.get(name) for name in names]
         more = values.get(rest) if rest else ()
         if any(
@@ -89,6 +92,21 @@ def _has_a_handler(frames: Iterable[FrameType]) -> bool:
         ):
             return True
     return False
+
+
+def _variables_of(frame: FrameType) -> dict[str, Any]:
+    """Before Python 3.13, f_locals leaves a snapshot in a function's frame, which keeps old values alive.
+
+    This empties it again, unless the program holds it, or a debugger or a profiler may write it back to the variables.
+    """
+    snapshot, code = frame.f_locals, frame.f_code
+    values = dict(snapshot)
+    is_a_snapshot = sys.version_info < (3, 13) and code.co_flags & inspect.CO_OPTIMIZED
+    # The three references are the frame's, this variable and the argument.
+    if is_a_snapshot and sys.getrefcount(snapshot) == 3 and not sys.gettrace() and not sys.getprofile():
+        for name in (*code.co_varnames, *code.co_cellvars, *code.co_freevars):
+            snapshot.pop(name, None)
+    return values
 
 
 def _is_caller(given: object, frame: FrameType) -> bool:
