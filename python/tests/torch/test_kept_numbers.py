@@ -15,7 +15,7 @@ from torch import nn
 
 import freshet.torch
 from freshet.local import Cluster
-from freshet.torch.closures import within_reach
+from freshet.torch import closures
 
 X, ITEMS = (torch.randn(3, 4, generator=torch.Generator().manual_seed(seed)) for seed in (0, 1))
 REFUSAL = "has left numbers outside the model"
@@ -201,14 +201,13 @@ def test_a_cache_of_numbers_that_an_untraced_call_has_filled_raises(ranker, retr
         ranker(score, X)
 
 
-def test_a_search_ends_at_the_first_code_that_computes_names():
+def test_a_search_ends_at_the_first_code_that_computes_names(monkeypatch):
     """Such code is often a framework's, and leads to most of the process."""
 
-    def computing(beyond=ITEMS):
-        return globals()[beyond]
+    def computing(name):
+        return globals()[name]
 
-    seen = []
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("freshet.torch.closures._referents_in_libraries_too", lambda value: seen.append(value) or [])
-        assert within_reach([ITEMS, computing]) is None
-    assert seen == []
+    followed, real = [], closures._referents
+    monkeypatch.setattr(closures, "_referents", lambda value: followed.append(value) or real(value))
+    assert closures.within_reach([computing]) is None
+    assert followed == [[computing]]
