@@ -62,6 +62,7 @@ We read most of the messages that have 24 words or more, and reworded the least 
 | leftover | outcome |
 |---|---|
 | The lab's and the benchmarks' fallbacks for a program without `init`, serving relays or `rollback` | Deleted. Their clients refuse servers that old, so no run could reach them. `--dedicated-relays` stays, as a layout. |
+| A node without a seat also said so as a reason for waiting, for earlier versions of `freshet status` | Deleted. Origin nodes of those versions no longer talk to this one. |
 | `means_base` and `names_release` | Kept. The clients of `cce6a6c3` send them. |
 | The row that holds a tower's current layout | Kept. The `load_dense` of `cce6a6c3` reads it. |
 | The chart's refusal to replace one StatefulSet of all origin nodes | Kept. Without it, an upgrade from `172943cd` would stop every origin node and leave their volumes behind. |

@@ -1590,7 +1590,7 @@ type Group struct {
 	Overridden uint64 `protobuf:"fixed64,64,opt,name=overridden,proto3" json:"overridden,omitempty"`
 	// For each folder in which the node has quarantined rows of the group: where it is, and what to do.
 	Quarantined []string `protobuf:"bytes,9,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
-	// The node is no member, and reports the group only for those folders. It also says so in waiting, for an earlier version of Freshet.
+	// The node is no member, and reports the group only for those folders.
 	Seatless      bool `protobuf:"varint,43,opt,name=seatless,proto3" json:"seatless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
