@@ -15,6 +15,7 @@ from torch import nn
 
 import freshet.torch
 from freshet.local import Cluster
+from freshet.torch import closures
 
 X, ITEMS = (torch.randn(3, 4, generator=torch.Generator().manual_seed(seed)) for seed in (0, 1))
 REFUSAL = "has left numbers outside the model"
@@ -198,3 +199,15 @@ def test_a_cache_of_numbers_that_an_untraced_call_has_filled_raises(ranker, retr
     ranker.refresh()
     with pytest.raises(ValueError, match=REFUSAL):
         ranker(score, X)
+
+
+def test_a_search_ends_at_the_first_code_that_computes_names(monkeypatch):
+    """Such code is often a framework's, and leads to most of the process."""
+
+    def computing(name):
+        return globals()[name]
+
+    followed, real = [], closures._referents
+    monkeypatch.setattr(closures, "_referents", lambda value: followed.append(value) or real(value))
+    assert closures.within_reach([computing]) is None
+    assert followed == [[computing]]
