@@ -2,7 +2,6 @@ package intake
 
 import (
 	"context"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -11,21 +10,20 @@ import (
 
 // A request costs nothing while it waits in its trainer or in a socket. Once the node has taken it, it costs memory that the collector
 // must scan, and room in Raft's cache. A node that took all that it was offered would therefore get slower the more it was offered.
-// So it takes only about what it has lately got through in windowTime.
-//
-// It takes less while its feeds lack CPU. Feeds that fall behind make every row dearer, and turns.go
-// cannot help them where threads wait in the kernel's queue. journal/an-origin-that-does-not-collapse.md has the figures.
+// So while its cores are full it takes only about what it gets through in windowTime. On any other node
+// requests wait for disks or for other nodes, and a smaller window would only lower the rate.
+// journal/an-origin-that-does-not-collapse.md has the figures.
 
 const (
 	// windowTime is several epochs and commits, so the window holds up nobody on a node that keeps up.
-	windowTime = 300 * time.Millisecond
-	// leastWindow is for a node that has been idle.
-	leastWindow = 4 << 20
+	windowTime = 500 * time.Millisecond
+	// A window starts at mostWindow. One that is full while the cores are not grows by windowGrowth at each tick.
+	leastWindow, mostWindow = 4 << 20, 64 << 20
+	windowGrowth            = 1.05
 	// mostCharged is what a larger request counts for, so that one dense layer does not shut out all rows.
 	mostCharged = 1 << 20
-	// At each tick at which the window must shrink, its ceiling falls to so much of its size, and at any other it rises so much.
-	// It stays above mostCharged, so that trainers are slowed and never stopped.
-	ceilingFalls, ceilingRises = 0.8, 1.1
+	// Answers come in bunches, so the rate of a node that stays full is averaged over steadyTime.
+	steadyTime = time.Second
 )
 
 // window bounds the bytes that the node has taken since the newest request that it has answered.
@@ -38,11 +36,14 @@ type window struct {
 	// taken counts the bytes of all requests, passed is what taken was at the newest one that is over, and published counts those that succeeded.
 	taken, passed, published atomic.Int64
 
-	// The rest belongs to adjust. readings are oldest first. Since silentSince, the window has had requests in it and none has succeeded.
-	size        int64
-	ceiling     float64
-	readings    []windowReading
-	silentSince time.Duration
+	throttle *throttle
+
+	// The rest belongs to adjust.
+	size int64
+	// readings are oldest first.
+	readings []windowReading
+	// Since silentSince the window has had requests in it, and none has succeeded. Since fullSince it has had no room.
+	silentSince, fullSince time.Duration
 }
 
 type windowReading struct {
@@ -51,16 +52,20 @@ type windowReading struct {
 }
 
 func newWindow() *window {
-	return &window{room: newRoom(leastWindow), size: leastWindow, ceiling: math.Inf(1)}
+	return &window{room: newRoom(mostWindow), throttle: newThrottle(), size: mostWindow}
 }
 
-// enter waits until the window has room for so many bytes, and keeps that room until leave is called. Meanwhile the caller charges what it takes.
+// enter waits until the window and the throttle have room for so many bytes, and keeps the window's until leave is called. Meanwhile the caller charges what it takes.
 func (w *window) enter(ctx context.Context, model partition.Model, bytes int64) (leave func(), err error) {
 	if bytes == 0 {
 		return func() {}, nil
 	}
 	bytes = min(bytes, mostCharged)
 	if err := w.room.take(ctx, model, bytes); err != nil {
+		return nil, err
+	}
+	if err := w.throttle.room.take(ctx, model, bytes); err != nil {
+		w.room.give(bytes)
 		return nil, err
 	}
 	return func() { w.room.give(bytes) }, nil
@@ -76,7 +81,7 @@ func (w *window) charge(bytes int64) ticket {
 	return ticket{bytes: bytes, end: w.taken.Add(bytes)}
 }
 
-// settle is called once for each ticket, when its request is over.
+// settle is called when a request that has joined its queue is over.
 func (w *window) settle(t ticket, isPublished bool) {
 	if isPublished {
 		w.published.Add(t.bytes)
@@ -93,27 +98,46 @@ func (w *window) pass(end int64) {
 	}
 }
 
-// adjust sizes the window. One goroutine calls it, at each tick. A commit takes up to two syncs of the log, which no shorter queue would speed up.
-func (w *window) adjust(now, logSync time.Duration, mustShrink bool) {
-	published, taken := w.published.Load(), w.taken.Load()
+// Strain is what the rest of a node tells its intake at each tick.
+type Strain struct {
+	// CoresAreFull says that the node is badly short of CPU.
+	CoresAreFull bool
+	// FeedsAreBehind says that rows are waiting for the node itself to send them, and not for a link or a relay.
+	FeedsAreBehind bool
+}
+
+// adjust sizes the window. One goroutine calls it, at each tick.
+func (w *window) adjust(now time.Duration, strain Strain) {
+	published := w.published.Load()
+	w.reopenIfSilent(now, published)
+	w.readings = append(w.readings, windowReading{now, published})
+	for len(w.readings) > 1 && now-w.readings[1].at >= steadyTime {
+		w.readings = w.readings[1:]
+	}
+	rate := float64(published-w.readings[0].published) / max(now-w.readings[0].at, steadyTime).Seconds()
+	w.throttle.adjust(now, rate, strain.CoresAreFull && strain.FeedsAreBehind)
+
+	// A node that is offered little has not shown that it is slower, and trainers that step together need the room at their next step.
+	size := float64(w.size)
+	switch {
+	case w.room.free.Load() >= mostCharged && w.throttle.room.waiters.Load() == 0:
+		w.fullSince = now
+	case !strain.CoresAreFull:
+		size *= windowGrowth
+	case now-w.fullSince >= steadyTime:
+		size = rate * windowTime.Seconds()
+	}
+	bounded := min(max(int64(size), leastWindow), mostWindow)
+	w.room.give(bounded - w.size)
+	w.size = bounded
+}
+
+func (w *window) reopenIfSilent(now time.Duration, published int64) {
+	taken := w.taken.Load()
 	if len(w.readings) == 0 || published != w.readings[len(w.readings)-1].published || w.passed.Load() == taken {
 		w.silentSince = now
 	} else if now-w.silentSince >= windowTime {
 		w.silentSince = now
 		w.pass(taken)
 	}
-
-	span := windowTime + 2*logSync
-	w.readings = append(w.readings, windowReading{now, published})
-	for len(w.readings) > 1 && now-w.readings[1].at >= span {
-		w.readings = w.readings[1:]
-	}
-	oldest := w.readings[0]
-	size := max(leastWindow, int64(float64(published-oldest.published)*float64(span)/float64(max(now-oldest.at, span))))
-	if w.ceiling *= ceilingRises; mustShrink {
-		w.ceiling = max(ceilingFalls*float64(w.size), mostCharged)
-	}
-	size = int64(min(float64(size), w.ceiling))
-	w.room.give(size - w.size)
-	w.size = size
 }
