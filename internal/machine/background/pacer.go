@@ -118,7 +118,7 @@ func (c *Core) Release() {
 	}
 }
 
-// LookedUp says that a lookup was answered, or that some may be waiting.
+// LookedUp says that a lookup was answered.
 func (p *Pacer) LookedUp(now time.Duration) { p.lookedUp.Store(int64(now)) }
 
 func (p *Pacer) serving(now time.Duration) bool {

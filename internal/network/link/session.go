@@ -18,9 +18,6 @@ const batch = 64 << 10
 // longFrame is the size from which a frame takes longer than a lookup does.
 const longFrame = 8 << 10
 
-// longGap is twice the longest time between pings. After so long without a frame, one end has been away.
-const longGap = time.Second
-
 // MaxHosts is the most hosts that a relay feeds at once. A region's hosts may share one
 // certificate, so nothing else limits how many names its holder can connect under.
 const MaxHosts = 8192
@@ -139,7 +136,6 @@ func (s *session) receive(pacer *background.Pacer, own replica.Role, remote repl
 	if own == replica.Host {
 		patience = pacer.Patience()
 	}
-	lastArrived := clock.Now() - longGap
 	rests := false // whether the last frame was of a catch-up, which makes way for lookups by resting
 	live := saturation{windowBegan: clock.Now()}
 	deliver := func(frame []byte) error {
@@ -147,10 +143,6 @@ func (s *session) receive(pacer *background.Pacer, own replica.Role, remote repl
 		// But within a region, one that stays so busy that it shares out its messages must keep up first.
 		// A host's replay of the log after a pause is over sooner.
 		arrived := clock.Now()
-		if own == replica.Host && arrived-lastArrived >= longGap {
-			pacer.LookedUp(arrived) // a host that was paused has seen no lookup lately, and would see none once rows had taken its cores
-		}
-		lastArrived = arrived
 		isLong := len(frame) >= longFrame && remote.Role != replica.Host
 		mayWait := !rests && !workers.hasBeenShared(arrived, patience)
 		if workers.pacer = nil; isLong && mayWait && workers.shared {
