@@ -58,7 +58,7 @@ func (p *Partition) setBasesAside(now time.Duration, table *rowset.Table, rows [
 	for _, reader := range p.log.readers {
 		switch {
 		case !reader.feed.hasPendingRows():
-		case reader.feed != from && reader.basesAreLate(now) && recodings < mostRecodings:
+		case reader.feed != from && reader.needsRecoding(now) && recodings < mostRecodings:
 			recoded = append(recoded, reader.recode(now, table, rows, slots)...)
 			recodings++
 		default:

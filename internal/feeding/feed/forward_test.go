@@ -25,8 +25,8 @@ type hop struct {
 	inFlight []*wire.Message
 	// raw and forwarded count the bytes of blocks that were sent in each way.
 	raw, forwarded int
-	// favoured is for each turn's Pace.
-	favoured bool
+	// favoured and strained are for each turn's Pace.
+	favoured, strained bool
 }
 
 // region is an origin's copy, and a relay that imports from it.
@@ -79,7 +79,7 @@ func (r *region) publish() {
 
 // send takes one turn, and answers a ping.
 func (h *hop) send() {
-	pace := Pace{Bytes: 6 << 10, BytesPerSecond: math.Inf(1), Favoured: h.favoured}
+	pace := Pace{Bytes: 6 << 10, BytesPerSecond: math.Inf(1), Favoured: h.favoured, Strained: h.strained}
 	h.inFlight = h.sender.Next(*h.now, pace, new(Scratch), h.inFlight)
 	if h.sender.HasLayer() {
 		h.inFlight = append(h.inFlight, h.sender.NextPiece(*h.now, pace))
@@ -229,7 +229,7 @@ func TestAReceiverThatFallsOffTheLogLosesNothingAndHoldsNobodyUp(t *testing.T) {
 		fast, stalled := r.newHost(), r.newHost()
 		for range 8 {
 			r.publish()
-			if fast.expectOnlyForwarded(); r.relay.log.bytes() > r.relay.logLimit() {
+			if fast.expectOnlyForwarded(); r.relay.log.bytes() > r.relay.tailLimit() {
 				t.Fatalf("the log has %d bytes", r.relay.log.bytes())
 			}
 		}

@@ -65,7 +65,7 @@ func (p *Partition) StepJointAudit(now time.Duration) bool {
 		joint.reading = nil
 		p.logQuestion(now, nil)
 	}
-	log.limit(now, p.logLimit())
+	p.limitLog(now)
 	return true
 }
 

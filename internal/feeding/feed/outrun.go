@@ -24,17 +24,37 @@ func (p *Partition) stopOutrun(now time.Duration) {
 // lagsPerTarget is the part of a target by which a receiver must lag before raw rows are weighed against its blocks.
 const lagsPerTarget = 16
 
-// mergeIfShorter follows each receipt. A session that lags begins such a round as soon as that is shorter than the blocks that it lacks,
+// mergeIfShorter follows each receipt. A session that is losing ground begins such a round as soon as that is shorter than the blocks that it lacks,
 // which it is if they change the same rows again and again. If it waited for a block to expire, the round might no longer fit in the bound.
+// A round costs the sender more CPU than the blocks do, so it is no remedy if that is what is short.
 func (s *Sender) mergeIfShorter(now time.Duration) {
-	p, oldest := s.feed.partition, s.cursor.Unacknowledged
-	if s.forwarding != forwarding || oldest == p.log.End() || now-p.log.At(oldest).Logged < p.planner.Target()/lagsPerTarget {
+	p := s.feed.partition
+	if s.forwarding != forwarding || !s.losesGround(now) || s.strained {
 		return
 	}
-	if raw, blocks := p.sampleLog(oldest); raw < blocks {
+	if raw, blocks := p.sampleLog(s.cursor.Unacknowledged); raw < blocks {
 		s.rawUntil = p.Rows.Frontier
 		s.stopForwarding(now, rowsAreShorter)
 	}
+}
+
+// lagging is how far a session lagged at some time. The zero value is that of one that keeps up.
+type lagging struct{ by, at time.Duration }
+
+// losesGround reports whether the receiver lags, and by more than it did a while ago. One that has only stalled is gaining again by then.
+func (s *Sender) losesGround(now time.Duration) bool {
+	p, at := s.feed.partition, &s.cursor
+	least := p.planner.Target() / lagsPerTarget
+	if at.Unacknowledged == p.log.End() || now-p.log.At(at.Unacknowledged).Logged < least {
+		at.lagged = lagging{}
+		return false
+	}
+	before := at.lagged
+	if before.by != 0 && now-before.at < least/2 {
+		return false
+	}
+	at.lagged = lagging{by: now - p.log.At(at.Unacknowledged).Logged, at: now}
+	return before.by != 0 && at.lagged.by > before.by
 }
 
 // sampleLog compares the bytes of the rows that the log changes from an entry on, each sent once, with those of its blocks.

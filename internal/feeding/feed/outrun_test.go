@@ -5,17 +5,19 @@ import (
 	"time"
 )
 
-// lagBy has the relay log so many changes of every row, of which the host is sent one turn's worth after a while.
+// lagBy has the relay log so many changes of every row, of which the host is sent one turn's worth after a while, and another as much later.
 func (r *pairedRegion) lagBy(changes int, while time.Duration) {
 	for range changes {
 		r.publish()
 	}
-	r.now += while
-	r.host.turn()
+	for range 2 {
+		r.now += while
+		r.host.turn()
+	}
 }
 
 func TestAHostThatLagsByMoreBlocksThanItsRowsTakeIsSentTheRows(t *testing.T) {
-	for _, changes := range []int{4, 60} { // the second is recorded in steps
+	for _, changes := range []int{3, 60} { // the second is recorded in steps
 		r := newPairedRegion(t)
 		r.lagBy(changes, r.relay.planner.Target()/8)
 		if inSteps := r.host.sender.unrecorded.any(); inSteps != (changes == 60) || r.host.sender.Idle() {
@@ -35,18 +37,44 @@ func TestAHostKeepsToTheLogWhileItsBlocksAreShorterOrItsLagIsBrief(t *testing.T)
 	r := newPairedRegion(t)
 	r.lagBy(1, r.relay.planner.Target()/8)
 	r.host.expectOnlyForwarded()
-	r.lagBy(4, r.relay.planner.Target()/32)
+	r.lagBy(4, r.relay.planner.Target()/64)
 	r.host.expectOnlyForwarded()
 }
 
-func TestASessionFallsOffIfTheLogLosesWhatItHasYetToRecord(t *testing.T) {
+func TestAHostThatHasStalledAndIsGainingKeepsToTheLog(t *testing.T) {
+	r := newPairedRegion(t)
+	for range 8 {
+		r.publish()
+		r.now += r.relay.planner.Target() / 8
+	}
+	for !r.host.sender.Idle() {
+		r.host.turn()
+		r.now += r.relay.planner.Target() / 4096
+	}
+	r.host.expectOnlyForwarded()
+}
+
+func TestASenderThatIsShortOfCPUKeepsALaggingHostInTheLog(t *testing.T) {
+	r := newPairedRegion(t)
+	r.host.strained = true
+	r.lagBy(4, r.relay.planner.Target()/8)
+	r.host.expectOnlyForwarded()
+}
+
+func TestASessionThatGetsNoTurnsWhileTheLogFillsGoesOnWithoutAComparison(t *testing.T) {
 	r := newPairedRegion(t)
 	r.there.close()
-	r.lagBy(60, r.relay.planner.Target()/8)
-	r.relay.expireLog(r.now + 2*keepFor)
-	if r.host.turn(); !r.host.sender.FellOff() {
-		t.Error("the session goes on")
+	r.relay.account.set(0, 0) // so that the log is short
+	_, limit := r.relay.logLimits()
+	for range 20 {
+		if r.publish(); r.relay.log.bytes() > limit {
+			t.Fatalf("the log has %d bytes, of %d", r.relay.log.bytes(), limit)
+		}
 	}
+	if _, why := r.host.sender.Setbacks(); why != logFull {
+		t.Errorf("the last setback is %q", why)
+	}
+	r.host.drain()
 }
 
 // The rows of the first blocks are in the backlog by then, and those of the last ones are not.

@@ -25,20 +25,10 @@ const (
 	mostRecodings = 4
 )
 
-// basesAreLate reports whether the connection has failed to keep up with what was set aside for this session.
-func (s *Sender) basesAreLate(now time.Duration) bool {
-	return len(s.bases) > 0 && now-s.bases[0].setAsideAt >= basesLateAfter
-}
-
-// canRecodeForAnother reports whether one more session with a backlog could have its blocks coded again.
-func (l *blockLog) canRecodeForAnother() bool {
-	behind := 0
-	for _, reader := range l.readers {
-		if reader.feed.hasPendingRows() {
-			behind++
-		}
-	}
-	return behind < mostRecodings
+// needsRecoding reports whether the connection has failed to keep up with what was set aside for this session, for lack of room.
+// If the sender is short of CPU, that is the likelier cause, and coding blocks again would make it worse.
+func (s *Sender) needsRecoding(now time.Duration) bool {
+	return !s.strained && len(s.bases) > 0 && now-s.bases[0].setAsideAt >= basesLateAfter
 }
 
 // recode sets aside a block of those arriving rows that are not pending, to be sent in place of the one that brought them.

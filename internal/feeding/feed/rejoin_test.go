@@ -204,8 +204,8 @@ func TestAHostThatCannotDecodeALongTailComparesNextTime(t *testing.T) {
 	for turns := 0; turns < 10; turns++ {
 		r.host.turn()
 	}
-	if rows, _ := r.host.sender.feed.Backlog(); !r.host.sender.FellOff() || rows > 0 || r.host.receiver.State() == CaughtUp {
-		t.Fatalf("the session goes on, with %d rows in its backlog", rows)
+	if _, why := r.host.sender.Setbacks(); why != blockFailed || r.host.receiver.State() == CaughtUp {
+		t.Fatalf("the receiver is %v, and the last setback is %q", r.host.receiver.State(), why)
 	}
 	if r.moveHost(r.relay, func() {}); r.host.sender.Rejoined() {
 		t.Fatal("it has come back to the same block")

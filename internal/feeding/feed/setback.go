@@ -9,9 +9,12 @@ import (
 )
 
 // A session that stops forwarding has its feed record the rows of every block that the receiver has not acknowledged.
-// That holds the partition's lock, so a long stretch of the log is recorded in steps.
+// That holds the partition's lock, so a long stretch of the log is recorded in steps. The log keeps it meanwhile.
 //
 // Invariant: until the last step the session sends only Progress, and promises no more than the stretch's floor.
+
+// recordedAtOnce is how much of the log one step takes, which is a few milliseconds.
+const recordedAtOnce = leastLogBytes + maxBlockBytes
 
 // unrecorded is the entries from next up to end, whose rows the receiver may lack and the backlog does not name yet.
 type unrecorded struct {
@@ -21,17 +24,11 @@ type unrecorded struct {
 
 func (u *unrecorded) any() bool { return u.next != u.end }
 
-// stopForwarding goes over to raw rows. If the receiver lacks much of the log, and merging those rows
-// is not known to pay, the session falls off instead: recording them costs more than a new session does.
+// stopForwarding goes over to raw rows.
 func (s *Sender) stopForwarding(now time.Duration, why Setback) {
 	s.setbacks, s.lastSetback = s.setbacks+1, why
-	p := s.feed.partition
-	log, first := &p.log, s.cursor.Unacknowledged
+	log, first := &s.feed.partition.log, s.cursor.Unacknowledged
 	s.leaveJointAudit()
-	if log.keeps && why != rowsAreShorter && log.SizeFrom(first).Memory > p.mostRecordedAtOnce() {
-		s.fallOff()
-		return
-	}
 	s.returnBases(now)
 	if now-s.cursor.beganAt > s.backoff {
 		s.backoff = max(s.backoff/2, shortestBackoff)
@@ -40,34 +37,35 @@ func (s *Sender) stopForwarding(now time.Duration, why Setback) {
 	}
 	s.unrecorded = unrecorded{next: first, end: log.End(), floor: frontier.NewFloor(s.frontier())}
 	s.forwarding, s.retryAt = catchingUp, now+s.backoff
+	log.recorders = append(log.recorders, s)
+	log.readers = withoutSender(log.readers, s)
 	s.recordSome(now)
-	log.removeReader(s)
 }
 
-func (p *Partition) mostRecordedAtOnce() int64 { return p.tailLimit() + maxBlockBytes }
-
-// recordSome takes one step. A log that keeps nothing for sessions that are away is short, and is recorded in one.
+// recordSome takes one step.
 func (s *Sender) recordSome(now time.Duration) {
-	p, u := s.feed.partition, &s.unrecorded
-	left := p.mostRecordedAtOnce()
-	for ; u.any() && (left > 0 || !p.log.keeps); u.next++ {
-		if u.next < p.log.First() || !p.log.At(u.next).Block.hasItsKeys() {
+	log, u := &s.feed.partition.log, &s.unrecorded
+	for left := int64(recordedAtOnce); u.any() && left > 0; u.next++ {
+		if u.next < log.First() || !log.At(u.next).Block.hasItsKeys() {
 			s.fallOff()
 			return
 		}
-		entry := p.log.At(u.next)
+		entry := log.At(u.next)
 		if !s.isNeedless(&entry.Block) {
 			s.feed.recordBlock(now, &entry.Block, entry.Floor.Version())
 		}
 		left -= entry.Block.size().Memory
 	}
+	if !u.any() {
+		log.release(s)
+	}
 }
 
-// fallOff ends the forwarding of a session that has no way left to send all that its receiver lacks.
+// fallOff ends the forwarding of a session that has no way left to send all that its receiver lacks, since the log has been damaged.
 func (s *Sender) fallOff() {
 	s.forwarding, s.unrecorded = fellOff, unrecorded{}
 	s.dropBases()
-	s.feed.partition.log.removeReader(s)
+	s.feed.partition.log.release(s)
 }
 
 // recordBlock believes that the receiver lacks a block's rows.

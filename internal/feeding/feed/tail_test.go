@@ -117,6 +117,7 @@ func TestAFlippedBitInALoggedKeyEndsTheSessionsThatNeedIt(t *testing.T) {
 	if err := r.host.sender.HandleReceipt(r.now, &wire.Receipt{Run: r.host.sender.cursor.Began, Failed: true}); err != nil {
 		t.Fatal(err)
 	}
+	r.host.turn()
 	if !filled.sender.FellOff() || !r.host.sender.FellOff() {
 		t.Errorf("the fill ends: %v; the session that cannot decode the block ends: %v", filled.sender.FellOff(), r.host.sender.FellOff())
 	}

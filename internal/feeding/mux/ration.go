@@ -14,6 +14,8 @@ import (
 const (
 	// intakeBehindFor is how long one sign that the intake is behind counts.
 	intakeBehindFor = time.Second
+	// strainedFor is how long after that the node still spares its CPU. It would otherwise take up the work that had put it behind.
+	strainedFor = 10 * time.Second
 	// A connection loses its place to another once it has had no use for it for idlePlace, or has had it for longestPlace.
 	idlePlace    = time.Second
 	longestPlace = 10 * time.Second
@@ -47,6 +49,15 @@ func (c *Conn) IntakeBehind(now time.Duration) {
 	if r := c.options.Ration; r != nil {
 		r.behindUntil.Store(int64(now + intakeBehindFor))
 	}
+}
+
+// isStrained reports whether the intake has lately been behind.
+func (r *Ration) isStrained(now time.Duration) bool {
+	if r == nil {
+		return false
+	}
+	until := time.Duration(r.behindUntil.Load())
+	return until != 0 && now < until+strainedFor
 }
 
 // admits reports whether a connection may catch up now. If it wants to, it is given a place or keeps its own, if that can be.
@@ -106,7 +117,7 @@ func (s *Stream) ration(turn *Turn) {
 	if turn.Lane == RowLane {
 		s.yielded = s.mustYield(turn.Now)
 	}
-	turn.Pace.Yields = s.yielded
+	turn.Pace.Yields, turn.Pace.Strained = s.yielded, s.conn.options.Ration.isStrained(turn.Now)
 }
 
 // resumeYielded gives a turn to the streams that have yielded, once they may use it. The connection's lock is held.

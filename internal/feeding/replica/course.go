@@ -11,18 +11,20 @@ import (
 // notableCatchUp is the length from which a catch-up is logged by default.
 const notableCatchUp = time.Second
 
-// course is what is known of a session's catch-up.
+// course is what is known of a session's catch-up: its first, or one after a setback.
 type course struct {
-	openedAt time.Duration
-	// behindRows is how many rows it was known to lack at first.
+	began time.Duration
+	// behindRows is how many rows the session was known to lack at first.
 	behindRows int
-	// caughtUp says that the catch-up is over, and has been logged.
-	caughtUp bool
+	// caughtUp says that the catch-up is over, and told that its setback has been logged.
+	caughtUp, told bool
+	// setbacks is how many the session had had by then.
+	setbacks int
 }
 
 func (out *Outbound) noteOpened(now time.Duration) {
 	if out.Peer.Local() {
-		out.course.openedAt = now
+		out.course.began = now
 		out.course.behindRows, _ = out.Sender.Backlog()
 		out.copy.Node.begun[out.Sender.Beginning()].Add(1)
 	}
@@ -30,15 +32,26 @@ func (out *Outbound) noteOpened(now time.Duration) {
 
 // noteCourse follows each turn that may have had a Progress.
 func (out *Outbound) noteCourse(now time.Duration) {
-	if !out.Peer.Local() || out.course.caughtUp || out.Sender.State() != feed.CaughtUp {
+	c, sender := &out.course, out.Sender
+	setbacks, _ := sender.Setbacks()
+	if !out.Peer.Local() || c.caughtUp && setbacks == c.setbacks {
 		return
 	}
-	out.course.caughtUp = true
-	log := out.copy.Log.Debug
-	if now-out.course.openedAt >= notableCatchUp {
+	if c.caughtUp {
+		c.began, c.caughtUp, c.told = now, false, false
+	}
+	log, took := out.copy.Log.Debug, now-c.began
+	if took >= notableCatchUp {
 		log = out.copy.Log.Info
 	}
-	out.logCourse(log, "a receiver has caught up", "took", (now - out.course.openedAt).Round(time.Millisecond))
+	switch {
+	case sender.State() == feed.CaughtUp && (setbacks == 0 || sender.Forwarding() && !sender.CatchingUp()):
+		c.caughtUp, c.setbacks = true, setbacks
+		out.logCourse(log, "a receiver has caught up", "took", took.Round(time.Millisecond))
+	case setbacks > c.setbacks && !c.told && took >= notableCatchUp:
+		c.told = true
+		out.logCourse(log, "a receiver is being sent raw rows until it has caught up")
+	}
 }
 
 // noteClosed precedes the closing of the session.
