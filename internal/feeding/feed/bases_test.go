@@ -1,6 +1,11 @@
 package feed
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+)
 
 // newHostBehind returns the session of a host that has fallen off the log, and lacks every row.
 func (r *region) newHostBehind() *hop {
@@ -102,5 +107,46 @@ func TestOldRowsLeaveThoughBlocksAreAlwaysWaiting(t *testing.T) {
 	host.turn()
 	if after := host.sender.feed.pendingRows(); after >= before || !host.sender.hasBlocksToSend() {
 		t.Errorf("the backlog went from %d rows to %d", before, after)
+	}
+}
+
+func TestOnlyAFavouredSessionForwardsBesideALongBacklogIfCodingAgainWouldCostMuch(t *testing.T) {
+	for name, c := range map[string]struct {
+		partitions                   int64
+		favoured, strained, forwards bool
+	}{
+		"few rows":              {partitions: 1, forwards: true},
+		"many rows":             {partitions: 100},
+		"many rows, favoured":   {partitions: 100, favoured: true, forwards: true},
+		"short of CPU":          {partitions: 1, strained: true},
+		"short of it, favoured": {partitions: 1, strained: true, favoured: true, forwards: true},
+	} {
+		r := newPairedRegion(t)
+		r.relay.account.set(0, 0) // so that all rows are a long backlog
+		r.relay.account.memory.partitions.Store(c.partitions)
+		r.host.favoured, r.host.strained = c.favoured, c.strained
+		r.publish()
+		r.host.sender.stopForwarding(r.now, blockFailed)
+		r.now += time.Second
+		r.publish()
+		if r.host.turn(); r.host.sender.Forwarding() != c.forwards {
+			t.Errorf("%s: the session forwards: %v", name, !c.forwards)
+		}
+		r.host.drain()
+	}
+}
+
+func TestASenderThatIsShortOfCPUCodesNoBlockAgain(t *testing.T) {
+	for _, strained := range []bool{false, true} {
+		r := newPairedRegion(t)
+		r.host.favoured, r.host.strained = true, strained
+		r.publish()
+		r.host.sender.stopForwarding(r.now, blockFailed)
+		r.now += longestBackoff
+		r.host.turn()
+		r.host.sender.bases = append(r.host.sender.bases, blockBases{rows: &wire.Rows{}})
+		if late := r.host.sender.needsRecoding(r.now); late == strained {
+			t.Errorf("strained: %v, and its blocks are coded again: %v", strained, late)
+		}
 	}
 }

@@ -23,12 +23,31 @@ const (
 	basesLateAfter = 250 * time.Millisecond
 	// mostRecodings is for how many sessions one block is coded again. Each holds up the copy for about as long as decoding it did.
 	mostRecodings = 4
+	// mostRecodedRate is the rows a second up to which a node may code all of a receiver's blocks again. That is an eighth of a core.
+	// Above it, only the session that its connection favours forwards beside a long backlog.
+	mostRecodedRate = 100_000
 )
 
 // needsRecoding reports whether the connection has failed to keep up with what was set aside for this session, for lack of room.
 // If the sender is short of CPU, that is the likelier cause, and coding blocks again would make it worse.
 func (s *Sender) needsRecoding(now time.Duration) bool {
 	return !s.strained && len(s.bases) > 0 && now-s.bases[0].setAsideAt >= basesLateAfter
+}
+
+// canRecodeForAnother reports whether one more session with a backlog could have its blocks coded again, beside those of every other partition.
+func (p *Partition) canRecodeForAnother(now time.Duration) bool {
+	log, behind := &p.log, 0
+	for _, reader := range log.readers {
+		if reader.feed.hasPendingRows() {
+			behind++
+		}
+	}
+	if log.First() == log.End() {
+		return behind < mostRecodings
+	}
+	span := max(now-log.At(log.First()).Logged, time.Second)
+	rate := float64(log.SizeFrom(log.First()).Rows) / span.Seconds() * float64(p.account.Partitions())
+	return behind < mostRecodings && rate <= mostRecodedRate
 }
 
 // recode sets aside a block of those arriving rows that are not pending, to be sent in place of the one that brought them.
