@@ -102,6 +102,19 @@ func (r *Receiver) checkImageBasis() error {
 	return nil
 }
 
+// AddFill precedes Open. It gives a fill to a receiver that has not asked for one, if the highest version that it knows of is older than all of the log.
+// Such a receiver has been away for long, and lacks much. A comparison would put each of those rows in a backlog.
+func (p *Partition) AddFill(request *wire.Subscribe, highest row.Version) {
+	log := &p.log
+	// One that is starting has asked one sender for its fill, and would get the rows twice.
+	if request.Fill != nil || !request.TakesForwarded || request.TakesUnverified || log.First() == log.End() {
+		return
+	}
+	if highest < log.At(log.First()).Floor.Version() {
+		request.Fill = &wire.Fill{Above: uint64(max(highest, row.Version(request.Frontier)))}
+	}
+}
+
 // grantFill has the opening comparison send rows ahead, if the receiver has asked for that.
 func (s *Sender) grantFill(request *wire.Subscribe) {
 	// A link with a budget must choose its rows by priority, and code them.

@@ -122,3 +122,27 @@ func TestAFlippedBitInALoggedKeyEndsTheSessionsThatNeedIt(t *testing.T) {
 		t.Errorf("the fill ends: %v; the session that cannot decode the block ends: %v", filled.sender.FellOff(), r.host.sender.FellOff())
 	}
 }
+
+func TestAHostThatWasAwayForLongerThanTheLogIsFilled(t *testing.T) {
+	r := newPairedRegion(t)
+	to, feed := r.host.to, func() *Feed { return r.relay.NewFeed(Options{Policy: priority.OldestFirst, Eager: true}) }
+	comeBack := func() *hop {
+		return r.connect(feed(), to, func(request *wire.Subscribe) { r.relay.AddFill(request, to.Rows.Ceiling()) })
+	}
+	r.there.close()
+	r.host.close()
+	r.publish()
+	if brief := comeBack(); brief.sender.Beginning() != Compared {
+		t.Errorf("a host that has only lost its positions is %v", brief.sender.Beginning())
+	} else {
+		brief.close()
+	}
+	r.relay.expireLog(r.now + 2*keepFor)
+	r.publish()
+	host := comeBack()
+	for host.sender.Comparing() {
+		host.turn()
+		host.expectNoBacklog()
+	}
+	host.drain()
+}

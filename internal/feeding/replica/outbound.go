@@ -95,6 +95,7 @@ func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, the
 	c.Outbound = append(c.Outbound, out)
 	out.stream = s.Peer.Attach(c.ID, out)
 	s.Peer.fed.Store(true)
+	c.Partition.AddFill(request, theirs.Highest)
 	out.Sender = out.Feed.Open(now, request)
 	out.noteOpened(now)
 	if out.Region == nil {
