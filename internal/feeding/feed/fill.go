@@ -102,17 +102,27 @@ func (r *Receiver) checkImageBasis() error {
 	return nil
 }
 
-// AddFill precedes Open. It gives a fill to a receiver that has not asked for one, if the highest version that it knows of is older than all of the log.
-// Such a receiver has been away for long, and lacks much. A comparison would put each of those rows in a backlog.
+// AddFill precedes Open. It gives a fill to a receiver that has not asked for one, if the highest version that it knows of
+// shows it to have been away for long. A comparison would put each row that it lacks in a backlog.
 func (p *Partition) AddFill(request *wire.Subscribe, highest row.Version) {
-	log := &p.log
 	// One that is starting has asked one sender for its fill, and would get the rows twice.
-	if request.Fill != nil || !request.TakesForwarded || request.TakesUnverified || log.First() == log.End() {
-		return
-	}
-	if highest < log.At(log.First()).Floor.Version() {
+	if request.Fill == nil && request.TakesForwarded && !request.TakesUnverified && p.hasMuchAbove(highest) {
 		request.Fill = &wire.Fill{Above: uint64(max(highest, row.Version(request.Frontier)))}
 	}
+}
+
+// hasMuchAbove reports whether the changes above a version are more than the log has, or would make a long backlog.
+func (p *Partition) hasMuchAbove(version row.Version) bool {
+	log := &p.log
+	for number := log.End() - 1; number >= log.First(); number-- {
+		if block := &log.At(number).Block; block.question == nil && block.ceiling[0] <= version {
+			return false
+		}
+		if log.SizeFrom(number).Memory > p.longBacklog() {
+			return true
+		}
+	}
+	return log.First() < log.End() && version < log.At(log.First()).Floor.Version()
 }
 
 // grantFill has the opening comparison send rows ahead, if the receiver has asked for that.

@@ -11,7 +11,7 @@ func (p *Partition) stopOutrun(now time.Duration) {
 	log, limit := &p.log, p.tailLimit()
 	for i := len(log.readers) - 1; i >= 0; i-- {
 		s := log.readers[i]
-		waits := s.hasLongBacklog() || s.Comparing() && !s.rejoined
+		waits := s.hasLongBacklog() || s.Comparing() && !s.rejoined && !s.sendsTail()
 		if oldest := s.cursor.Unacknowledged; waits && log.SizeFrom(oldest).Memory > limit || p.hasExpired(now, oldest) {
 			if !s.sendsTail() { // a tail is raw rows already, and says nothing of the room for blocks
 				s.rawUntil = p.Rows.Frontier
@@ -80,4 +80,6 @@ func (s *Sender) Outrun() bool {
 	return s.rawUntil > 0 && (s.Comparing() || s.feed.Frontier() < s.rawUntil)
 }
 
-func (s *Sender) hasLongBacklog() bool { return s.feed.pendingBytes() > s.feed.partition.tailLimit()/4 }
+func (s *Sender) hasLongBacklog() bool { return s.feed.pendingBytes() > s.feed.partition.longBacklog() }
+
+func (p *Partition) longBacklog() int64 { return p.tailLimit() / 4 }

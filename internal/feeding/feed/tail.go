@@ -21,7 +21,7 @@ import (
 // next block is forwarded as it is. No change is recorded for the session meanwhile, and it needs only the last moments of the log.
 //
 // On a thin connection the tail would come to take all the room, and the fill would never end. So once the tail has
-// had more bytes than the fill, or has fallen far behind in the log (outrun.go), the changes wait in the backlog instead.
+// had more bytes than the fill, or has fallen off the log, the changes wait in the backlog instead.
 // They merge there, so that costs at most one more copy of the rows.
 //
 // Invariant: while a session sends a tail it has forwarded no block, so none awaits a receipt.
