@@ -34,8 +34,23 @@ With 16 callers, `freshet-lab serve --parts cost` on three shared cores shows no
 
 The second row is a loss of 6 to 10%. The third is from a quieter run, and its 1.67 and 1.84 times Redis are back at the earlier 1.70 and 1.85.
 
-**Not built: copying 128 rows, hashing them together, and then checking the copy.** Its spike gained 1.13 to 1.17, but only on amd64, and its rare path copied a row after checking it, which leaves a gap for a flipped bit.
-A portable way is to compare the copy with the stored row after hashing it, and then check the stored row. In a profile, about a fifth of a host's time is in the calls that are made for each row, their waits for memory included.
+## A second look at the host
+
+At 554 rows a call, on one core, a host spent 15% on AES, 14% in the kernel's writes, 17% on finding rows, and 25% on the four calls through which each row went to be copied, hashed and checked.
+The machine's speed drifted by more than any change gained. AES takes the same time for every row, so each figure is a lookup's work before its answer is written, as a multiple of that. One profile each.
+
+| | times AES |
+|---|---|
+| before | 3.79 |
+| copy 128 rows, hash the copy in one piece, compare it with the stored rows, and check those | 3.54 |
+| the same for 16 at a time, to stay in the nearest cache (`26988985`, removed) | 3.61 |
+| **each row where it is stored, as before, but passed by reference** | **3.50** |
+
+A spike of gathering had gained 1.13 to 1.17, with a checksum in assembly and a gap for a flipped bit. Closing that gap portably takes a comparison and a second reading of each row, which cost what the larger hashes save.
+We now think that the spike's gain was mostly elsewhere: a `Row` is five words, so Go copies it through memory at each call.
+
+Three smaller changes followed, and were not measured apart on a host. Rows' heads are hashed 16 at a time, at both ends. A lookup reads 256 rows between two lockings, for 128.
+And the Go client asks for the places of an answer's rows before it copies them, which took `LookupInto` from 8.0 to 7.7 ms in turns. Growing each call's stack at once gained 1%, and was left out.
 
 ## Dense layers
 

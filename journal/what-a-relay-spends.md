@@ -36,6 +36,33 @@ Planes are coded once for the shard, by the importer, for 0.05 µs of each relay
 - **A busy connection gives a partition's messages to the worker that has least to do.** They went by the partition's number, modulo the number of workers. But a shard's two relays import alternate partitions,
   so all rows on a connection went to one of two workers, or two of four. That made a host of three cores, and a relay of four, serial on each connection.
 
+The four were measured only together. By the account, the beats and writes gained about 0.4 µs in sending and 0.2 in importing, the receipts 0.1, and all of them 0.25 in the scheduler.
+
+## What was serial on a small machine
+
+In [the runs on many machines](three-million-rows.md) a relay fell behind with a quarter of its cores idle. Pinning the relays of `wide` to three or four cores showed the same, and these causes beside the workers.
+
+- **A relay kept a core for lookups, whatever happened.** Senders and imports queue for all cores but one. Now a relay takes the last one for a second, whenever its intake is saturated,
+  or a connection has waited 10 ms for a core and still has live rows after a whole turn. Fills still leave that core alone. Lookups on such a relay wait longer meanwhile, which was not measured apart.
+- **Only the end of a tick woke an idle connection for its ping,** and a tick takes every copy's lock up to three times. In a first load on three cores a tick took over 4 s, and hosts, sibling and origin all dropped the relay as silent.
+  Sessions are now woken twice a second for as long as the tick gets from one lock to the next. A tick that hangs still brings silence.
+- **That was not enough:** 22 connections still fell silent, for 36 before. We think that a frame's 19 turns each waited for a lock. A turn that has had to wait now ends its frame.
+  No run since has had a silence. But those had four cores, and fills that keep no backlog, which had been two thirds of the relay's work. So this rule's own gain is not shown.
+- **The partitions' logs were synced one after another.** A small copy gathers 4 MB for its log, which is 1.5 s at 40,000 rows a second. So 24 syncs of over 60 ms would end every log, and a loss of power would then cost all since the last checkpoint.
+  That is arithmetic, and was not seen. What was seen, at 1.6 million rows a second, is logs ending because 200 ms of plain rows were over 4 MB. Syncs now run side by side, and a busy round is followed by another after 50 ms.
+
+One run each, beside other work at a lower priority, with 19 hosts. The lag is that of the stalest of 64 rows.
+
+| relays' cores | rows a second | | cores used | mean lag, ms | worst, s |
+|---|---|---|---|---|---|
+| 3 | 900,000 | a core is kept for lookups | 2.5 and 2.2 | 826 | 2.4: **failed** |
+| 3 | 900,000 | the intake may take it | 2.1 | 80 | 0.6 |
+| 3 | 1,000,000 | the same | 2.5 and 2.2 | 1,471 | 7.1: **failed** |
+| 4 | 1,300,000 | the same, on later code | 2.6 to 3.6 | 406 | 3.0: **failed** on 19 hosts |
+| 4 | 1,300,000 | senders may take it too | 2.8 to 3.2 | 157 | 2.3: **failed** on 2 hosts |
+
+In the last two the machine was 90% busy, so the hosts may have been the limit. The second row's run was also a tenth cheaper on every node, so the machine was quieter.
+
 ## What is left
 
 A row is 810 bytes of sending for a relay: 81 to each of 20 receivers, for half of the rows. The cipher, the kernel and the copies take 0.8 µs for those, and only fewer bytes would lower that much.

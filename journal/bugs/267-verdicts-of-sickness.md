@@ -19,7 +19,12 @@ The cores alone were our first rule. But a starved relay that imports every part
 **Cost.** A relay whose cores are slower than its sibling's, and as many, looks busy and keeps its work.
 
 **What is left.** Counting a relay as sick when its sibling has a full way back too, and still keeps up, would pass the last test. It was not built: a relay that has only lost its lease looks the same,
-and false verdicts there were [the worse bug](262-narrow-way-back.md). `sick-origin` and `sick-relay` were not played again.
+and false verdicts there were [the worse bug](262-narrow-way-back.md). `sick-origin` was not played again.
+
+**A busy relay also fell silent.** Its pings waited for a tick that took every partition's lock. [That is fixed](../what-a-relay-spends.md#what-was-serial-on-a-small-machine), with `TestANodeKeepsPingingThroughASlowTickButNotThroughOneThatHangs`.
+
+`sick-relay --size 32MB --regions 2 --shards 1 --seed 9501` was played whole before that fix, on three cores that were 74% busy, and passed. Each of its six faults was named within 32 to 169 s, and for all of its time after that.
+Every verdict was against the sick relay. But while that one lost large packets, status also named some other node for 74% of the time, where the target is 10%. That was not traced.
 
 **Tests.** `TestARelayThatIsOnlyBusyIsNeverFoundSick`, `TestABusyRelayIsFoundSickForWhatItsWorkDoesNotExplain` and `TestARelayIsNotFoundSickForItsSendersSlowness`, on the judge and its meter alone.
 `TestARelayWithASlowCardIsFoundSickThoughItsWayBackIsFull` is expected to fail.

@@ -20,7 +20,7 @@ Those differ by under 4 real seconds, and the first is still not traced.
   `host-restart` is quicker because it warms up for 11 minutes, when the backlog is still growing. The whole link would take about 240 s, and would leave the serving hosts no hot rows, so we changed nothing.
 - In `shared-egress-storm` the others' mean fell by 16%, where it had risen by as much. The cores grew quieter during that run, so the figure may follow their load.
   But the lab counted two dropouts of one host, whose log shows only one. A probe whose answer arrived just past the bound would explain it.
-- `sick-relay` named a relay with a slow card for 88% of its fault, where 90% is asked.
+- `sick-relay` named a relay with a slow card for 88% of its fault, where 90% is asked. [A later run](267-verdicts-of-sickness.md) passed.
 
 There was no time for `long-cut`, for any of these at its own size, or for a short twin. `long-cut` [once missed at 32 MB and passed at its own size](../bugs-found-by-the-lab.md), since part of the growth is fixed.
 `cost` needs a whole machine. Its first audit is due 129 real seconds after the origin starts, which would fit the spell if loading takes 50. That was not checked.
