@@ -65,7 +65,8 @@ func (l *Ledger) commit(now time.Duration, data []byte, by author) (version row.
 	if err != nil {
 		return 0, err
 	}
-	if len(p.Writer) > 0 && !l.writers.sound(p.Writer) {
+	check := l.writers.checkFor(&p)
+	if len(p.Writer) > 0 && !l.writers.passes(p.Writer, check) {
 		l.MarkDamaged()
 		return 0, group.ErrNotLeader // the entry will be applied after the reload
 	}
@@ -86,7 +87,7 @@ func (l *Ledger) commit(now time.Duration, data []byte, by author) (version row.
 	default:
 		version, err = l.writers.admit(p, next)
 	}
-	if len(p.Writer) > 0 && !l.writers.sound(p.Writer) { // a bit may have flipped meanwhile, or in a writer that was pushed out
+	if len(p.Writer) > 0 && !l.writers.passes(p.Writer, check) { // a bit may have flipped meanwhile, or in a writer that was pushed out
 		l.MarkDamaged()
 		return 0, group.ErrNotLeader
 	}
@@ -132,6 +133,9 @@ func (l *Ledger) sortWrites(p publish) error {
 		l.writes[i] = append(l.writes[i], exporter.Write{})
 		write := &l.writes[i][len(l.writes[i])-1]
 		write.Table, write.Key, write.Position = p.Table, key, uint32(n)
+		if likely := l.located.ofPart; len(likely) == p.Len() {
+			write.Located, write.Likely = true, likely[n]
+		}
 		if n < int(p.Writes) {
 			write.Value = p.Values[n*width : (n+1)*width]
 		}
