@@ -2,7 +2,7 @@
 
 **The problem.** A request of 26 × 512 ids over 24 shards cost a Go ranker 6 to 8 ms of CPU, where a bare TLS echo needs 2.1 to 2.8. A host took about 600 ns a row, against a floor of about 260:
 65 for the index and the row, 22 for both checksums, 62 for AES-GCM and 110 for the kernel. That roofline is 3.9 million rows for each CPU second.
-The goals were 0.7 of the client's CPU, and 2, 1.45 and 0.85 times Redis at 554, 100 and 10 rows a call. **Neither is met,** except the first against a caller that recycles nothing, and that only nearly.
+The goals were 0.7 of the client's CPU, and 2, 1.45 and 0.85 times Redis at 554, 100 and 10 rows a call. At first neither was met. [A second look](#a-second-look-at-the-host) has the present figures.
 
 ## The client
 
@@ -51,6 +51,19 @@ We now think that the spike's gain was mostly elsewhere: a `Row` is five words, 
 
 Three smaller changes followed, and were not measured apart on a host. Rows' heads are hashed 16 at a time, at both ends. A lookup reads 256 rows between two lockings, for 128.
 And the Go client asks for the places of an answer's rows before it copies them, which took `LookupInto` from 8.0 to 7.7 ms in turns. Growing each call's stack at once gained 1%, and was left out.
+
+`freshet-lab serve --parts cost --size 256MB --cores 4 --host-cores 1 --length 2s`, on four cores of a busy machine. The two commits ran one after the other, each in turns with Redis 8 and with its own lab. Three rounds each, in times Redis:
+
+| rows a call | `b66370e3` | now | goal |
+|---|---|---|---|
+| 10 | 0.94, 0.93, 0.91 | 0.92, 0.94, 0.92 | 0.85 |
+| 100 | 1.71, 1.64, 1.68 | 1.76, 1.67, 1.90 | 1.45 |
+| 554 | 2.08, 2.06, 2.22 | 2.52, 2.37, 2.33 | 2 |
+
+**The goals are met in this run, but the reference met them too.** What the changes gained is about 1.13 at 554 rows, less at 100, and nothing at 10. The ratio moves with the machine: an hour earlier, on busier cores, builds from before and after were both between 1.6 and 2.4 at 554.
+
+`BenchmarkFanOut` ran twice for each commit, in turns, on the same four cores as its 53 nodes. `LookupInto` took 6.2 and 7.5 ms of CPU, and the reference's `LookupMany` 9.4 and 9.7. That is **0.66 and 0.77, so the goal of 0.7 is met in one pair of two.**
+The second of those had a full-size run beside it. Against a reference that recycles its rows, which took 6.9 and 8.0, it is 0.89 and 0.94.
 
 ## Dense layers
 

@@ -63,6 +63,14 @@ One run each, beside other work at a lower priority, with 19 hosts. The lag is t
 
 In the last two the machine was 90% busy, so the hosts may have been the limit. The second row's run was also a tenth cheaper on every node, so the machine was quieter.
 
+## The rate that a shard holds
+
+With a host at half its former cost, `wide --rate 1300000 --seed 7731` **held for its 60 s,** which is twice the reference's rate. A relay took 2.38 µs a row, or 0.47 of the reference's, a host 0.45 and the stand-in 2.52.
+The mean lag was 70 ms and the worst 0.44 s, and a fifth of the machine was idle. That is one run, beside other work.
+An earlier run at 1.6 million **failed:** it used the machine up, fell behind, and stayed behind until the writes stopped.
+
+The stand-in was not changed. Three quarters of its CPU is the product's own exporter and coder, and making the rows takes 0.26 µs.
+
 ## What is left
 
 A row is 810 bytes of sending for a relay: 81 to each of 20 receivers, for half of the rows. The cipher, the kernel and the copies take 0.8 µs for those, and only fewer bytes would lower that much.
