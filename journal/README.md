@@ -153,6 +153,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Other designs for a row's CPU](other-designs-for-a-rows-cpu.md)
 - [A smaller backlog, and plain queues](a-smaller-backlog.md)
 - [One pass at the origin](one-pass-at-the-origin.md)
+- [Every microsecond at the origin](every-microsecond-at-the-origin.md)
 - [Packed entries](packed-entries.md)
 - [Coding a block once for all regions](shared-blocks.md)
 - [Getting back onto shared blocks](getting-back-onto-shared-blocks.md)
