@@ -153,6 +153,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Other designs for a row's CPU](other-designs-for-a-rows-cpu.md)
 - [A smaller backlog, and plain queues](a-smaller-backlog.md)
 - [One pass at the origin](one-pass-at-the-origin.md)
+- [Every microsecond at the origin](every-microsecond-at-the-origin.md)
 - [Packed entries](packed-entries.md)
 - [Coding a block once for all regions](shared-blocks.md)
 - [Getting back onto shared blocks](getting-back-onto-shared-blocks.md)
@@ -207,6 +208,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The cost of a row and of a mirrored step, old beside new](runs-of-cost.md)
 - [Images, and fills that resume](images-and-fills-that-resume.md)
 - [A fill's tail, and where a shard's recoveries spent their time](a-fills-tail.md)
+- [Getting back to the log on four cores](back-to-the-log.md)
 - [Surveying a table in the order of its memory](surveying-by-slot.md)
 - [A benchmark in the shape of one shard](the-shard-benchmark.md), with the figures that later work is measured against
 - [The same TLS and shards for Redis and Valkey](a-fair-peer.md)
