@@ -2,7 +2,7 @@
 
 **The problem.** A request of 26 × 512 ids over 24 shards cost a Go ranker 6 to 8 ms of CPU, where a bare TLS echo needs 2.1 to 2.8. A host took about 600 ns a row, against a floor of about 260:
 65 for the index and the row, 22 for both checksums, 62 for AES-GCM and 110 for the kernel. That roofline is 3.9 million rows for each CPU second.
-The goals were 0.7 of the client's CPU, and 2, 1.45 and 0.85 times Redis at 554, 100 and 10 rows a call. **Neither is met,** except the first against a caller that recycles nothing, and that only nearly.
+The goals were 0.7 of the client's CPU, and 2, 1.45 and 0.85 times Redis at 554, 100 and 10 rows a call. At first neither was met. [A second look](#a-second-look-at-the-host) has the present figures.
 
 ## The client
 
@@ -34,8 +34,36 @@ With 16 callers, `freshet-lab serve --parts cost` on three shared cores shows no
 
 The second row is a loss of 6 to 10%. The third is from a quieter run, and its 1.67 and 1.84 times Redis are back at the earlier 1.70 and 1.85.
 
-**Not built: copying 128 rows, hashing them together, and then checking the copy.** Its spike gained 1.13 to 1.17, but only on amd64, and its rare path copied a row after checking it, which leaves a gap for a flipped bit.
-A portable way is to compare the copy with the stored row after hashing it, and then check the stored row. In a profile, about a fifth of a host's time is in the calls that are made for each row, their waits for memory included.
+## A second look at the host
+
+At 554 rows a call, on one core, a host spent 15% on AES, 14% in the kernel's writes, 17% on finding rows, and 25% on the four calls through which each row went to be copied, hashed and checked.
+The machine's speed drifted by more than any change gained. AES takes the same time for every row, so each figure is a lookup's work before its answer is written, as a multiple of that. One profile each.
+
+| | times AES |
+|---|---|
+| before | 3.79 |
+| copy 128 rows, hash the copy in one piece, compare it with the stored rows, and check those | 3.54 |
+| the same for 16 at a time, to stay in the nearest cache (`26988985`, removed) | 3.61 |
+| **each row where it is stored, as before, but passed by reference** | **3.50** |
+
+A spike of gathering had gained 1.13 to 1.17, with a checksum in assembly and a gap for a flipped bit. Closing that gap portably takes a comparison and a second reading of each row, which cost what the larger hashes save.
+We now think that the spike's gain was mostly elsewhere: a `Row` is five words, so Go copies it through memory at each call.
+
+Three smaller changes followed, and were not measured apart on a host. Rows' heads are hashed 16 at a time, at both ends. A lookup reads 256 rows between two lockings, for 128.
+And the Go client asks for the places of an answer's rows before it copies them, which took `LookupInto` from 8.0 to 7.7 ms in turns. Growing each call's stack at once gained 1%, and was left out.
+
+`freshet-lab serve --parts cost --size 256MB --cores 4 --host-cores 1 --length 2s`, on four cores of a busy machine. The two commits ran one after the other, each in turns with Redis 8 and with its own lab. Three rounds each, in times Redis:
+
+| rows a call | `b66370e3` | now | goal |
+|---|---|---|---|
+| 10 | 0.94, 0.93, 0.91 | 0.92, 0.94, 0.92 | 0.85 |
+| 100 | 1.71, 1.64, 1.68 | 1.76, 1.67, 1.90 | 1.45 |
+| 554 | 2.08, 2.06, 2.22 | 2.52, 2.37, 2.33 | 2 |
+
+**The goals are met in this run, but the reference met them too.** What the changes gained is about 1.13 at 554 rows, less at 100, and nothing at 10. The ratio moves with the machine: an hour earlier, on busier cores, builds from before and after were both between 1.6 and 2.4 at 554.
+
+`BenchmarkFanOut` ran twice for each commit, in turns, on the same four cores as its 53 nodes. `LookupInto` took 6.2 and 7.5 ms of CPU, and the reference's `LookupMany` 9.4 and 9.7. That is **0.66 and 0.77, so the goal of 0.7 is met in one pair of two.**
+The second of those had a full-size run beside it. Against a reference that recycles its rows, which took 6.9 and 8.0, it is 0.89 and 0.94.
 
 ## Dense layers
 
