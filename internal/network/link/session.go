@@ -152,7 +152,8 @@ func (s *session) receive(pacer *background.Pacer, own replica.Role, remote repl
 			dispatcher.core = pacer.TakeCore()
 		}
 		// Frames come in bursts. The thread that was woken for the first of a burst goes on watching during the rest.
-		if isLong && dispatcher.core.Taken() && s.socket.hasWaited.Swap(false) {
+		// A busy connection has no such rests, and yields before each frame.
+		if isLong && dispatcher.core.Taken() && (s.socket.hasWaited.Swap(false) || workers.shared) {
 			background.WatchNetwork()
 		}
 		began := clock.Now()
