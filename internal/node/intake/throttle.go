@@ -14,8 +14,8 @@ const (
 	// In each second the rate falls by throttleFalls times. It rises by throttleRises, and by that again
 	// for each second for which it has been rising, so that one bad moment is made up for within seconds.
 	throttleFalls, throttleRises = 1.4, 1.15
-	// The feeds must have lacked CPU for throttleAfter. That does not begin until settlingTime after the
-	// node has gained a group, whose feeds have a moment's work to do, and whose rows its recent rate leaves out.
+	// The feeds must have lacked CPU for throttleAfter, unless the rate has fallen within settlingTime. It does not fall
+	// for as long after the node has gained a group, whose feeds have a moment's work to do, and whose rows its recent rate leaves out.
 	throttleAfter, settlingTime = time.Second, 5 * time.Second
 	// leastRate, in bytes a second, is about what a third of a core does. Trainers are slowed, and never stopped.
 	leastRate = 8 << 20
@@ -38,10 +38,10 @@ func newThrottle() *throttle { return &throttle{room: newRoom(unthrottled), rate
 
 // adjust is called by one goroutine, at each tick. recentRate is how many bytes a second the node has lately got through.
 func (t *throttle) adjust(now time.Duration, recentRate float64, feedsLackCPU bool) {
-	if !feedsLackCPU {
+	if hasLatelySlowed := t.slowedAt > 0 && now-t.slowedAt < settlingTime; !feedsLackCPU && !hasLatelySlowed {
 		t.slowFrom = max(t.slowFrom, now+throttleAfter)
 	}
-	mustSlow := now >= t.slowFrom
+	mustSlow := feedsLackCPU && now >= t.slowFrom
 	elapsed, wasSlowing := (now - t.adjustedAt).Seconds(), t.slowedAt == t.adjustedAt
 	t.adjustedAt = now
 	switch {

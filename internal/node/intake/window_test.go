@@ -193,3 +193,19 @@ func TestANodeThatHasJustGainedAGroupIsNotThrottled(t *testing.T) {
 		t.Errorf("it was wrong at %v", now)
 	}
 }
+
+func TestAThrottleIgnoresAMomentsLagUnlessItHasLatelyHadToAct(t *testing.T) {
+	th, now := newThrottle(), time.Hour
+	fellIn := func(span time.Duration, feedsLackCPU bool) bool {
+		began := now
+		for ; now < began+span; now += group.TickEvery {
+			th.adjust(now, 100e6, feedsLackCPU)
+		}
+		return th.slowedAt >= began
+	}
+	const moment = throttleAfter / 2
+	if fellIn(time.Second, false) || fellIn(moment, true) || !fellIn(time.Second, true) || fellIn(time.Second, false) || !fellIn(moment, true) ||
+		fellIn(2*settlingTime, false) || fellIn(moment, true) {
+		t.Errorf("it was wrong after %v", now-time.Hour)
+	}
+}

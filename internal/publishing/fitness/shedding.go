@@ -19,9 +19,6 @@ const (
 	shedPublish = 150 * time.Millisecond
 	// glancesToShed in a row must have found such waits, for each group that goes. That gives the last one time to move.
 	glancesToShed = 2
-	// Among nodes whose cores are all full, one must be this much slower again, since a quarter of a second is then a noisy sample.
-	// Equal nodes on one core have differed by 4.4 times.
-	slowerAmongOverloaded = 5
 	// returnEvery lets a group that has come back show whether it is one too many.
 	returnEvery = 3 * time.Second
 )
@@ -95,9 +92,6 @@ func (j *Judge) Glance(now time.Duration, sample Sample, others func() map[strin
 // shedIfSlow gives up the last of the groups that the node leads, so that group 0, which has other duties, goes last.
 func (j *Judge) shedIfSlow(now time.Duration, own Vitals, led []int, peers []*Report) bool {
 	s := &j.shedding
-	if usual, _ := usualVitals(peers); usual.Slowdown.IsSevere() && isOverloaded(own, peers) && usual.Pace.Speed < slowerAmongOverloaded*muchSlower*own.Pace.Speed {
-		return false
-	}
 	kept := slices.DeleteFunc(slices.Clone(led), func(group int) bool { return slices.Contains(s.groups, group) })
 	if j.state != Healthy || len(kept) == 0 || j.slowness.examine(own, peers).severity <= 0 {
 		return false

@@ -163,6 +163,7 @@ func TestANodeThatIsOnlyBusyKeepsItsGroupsAndIsNeverSick(t *testing.T) {
 			s.run(time.Second)
 			s.speed = 1
 		},
+		"all share a core, and it is the last to clear its queue": func(s *shedder) { s.slowdown, s.peer.Slowdown, s.speed = 3, 3, 1/1.8 },
 		"a burst slows all alike": func(s *shedder) {
 			s.speed = 0.4
 			s.run(400 * time.Millisecond) // the peers' news is on its way

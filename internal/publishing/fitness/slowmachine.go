@@ -62,6 +62,8 @@ const (
 	// A node is slow if its work takes muchSlower times as long as the others'. It stays so down to slower times.
 	muchSlower = 1.4
 	slower     = 1.2
+	// Among nodes whose cores are all full, one must be this much slower again. Equal nodes on one core have differed by 4.4 times.
+	slowerAmongOverloaded = 5
 	// Its publishes queue if they take queueing times as long as the others', and longer than harmlessPublish.
 	queueing        = 3
 	harmlessPublish = 50 * time.Millisecond
@@ -98,7 +100,11 @@ func (s *slowness) examine(own Vitals, peers []*Report) finding {
 	}
 	// More groups can make a machine slower at everything, so one that stands in for another must be slower in proportion.
 	extraWork := max(own.Share/usual.Share, 1)
-	isSlow := usual.Pace.Speed >= muchSlower*extraWork*own.Pace.Speed
+	limit := muchSlower * extraWork
+	if usual.Slowdown.IsSevere() && isOverloaded(own, peers) {
+		limit *= slowerAmongOverloaded
+	}
+	isSlow := usual.Pace.Speed >= limit*own.Pace.Speed
 	queues := own.Pace.Publish > max(harmlessPublish, queueing*usual.Pace.Publish)
 	if !isSlow || !queues {
 		return absent
