@@ -51,7 +51,7 @@ A sender is *behind* if rows have waited on its connection for 0.2 s, and it has
 | Lower a ceiling on the window by a fifth at each tick, to 1 MB, while a sender is behind and the process waits for cores at all | **Lost,** and is in `4a93fa4b`. In `crowd` the window swung between 1 and 90 MB every 4 s, and each rush overfilled the link. On [24 machines](slow-machines-among-many.md) it made publishes take 5 s |
 | **Lower a rate by 30% a second, once a sender has been behind for a second on a node whose cores are full** | Chosen |
 
-The rate stays above 8 MB a second, and rises again ever faster. Nothing is throttled for 5 s after a node has gained a group.
+The rate stays above 8 MB a second, and rises again ever faster. A node that has slowed within 5 s does not wait that second again. Nothing is throttled for 5 s after a node has gained a group.
 
 **Its cost.** On a node whose cores are full, a region that catches up over a link wider than one core can fill now slows trainers. So does an audit that the sender cannot keep up with.
 
@@ -69,6 +69,46 @@ Ending the epoch at each refusal was not built, since such writers would then ha
 | 50 shared rows, now | 21; 30 | 1.40 |
 
 Each such request is still sent twice. With the cores taken by other work, the median was 230 to 1,000 ms before and 750 now, against 38 to 52 with no shared rows.
+
+## Measured
+
+These are all the runs on a quiet machine of 32 AMD EPYC cores, one of each. **The target of 1,256,000 rows a second is missed.** `crowd` had 1,024 trainers, and 40 s were measured.
+The lab counts a batch once its last group has answered, so under overload its rate is below the sum of the nodes' counters.
+
+| code | speed; rows offered a second | the nodes' rate; the lab's | µs a row, by the nodes' rate | shared | worst delivery, s | publish p99, s |
+|---|---|---|---|---|---|---|
+| `741770da`, before | 170; 1,256,000 | not taken; 585,000 | 31, by the lab's | 14% | 21.5 | 52 |
+| the window with its ceiling | 170 | about 850,000; 598,000 | 17 to 25 | 75% | 2.4 | 38 |
+| the same, with packed entries | 170 | about 890,000; 655,000 | 17 to 21 | 76% | 4.1 | 34 |
+| `9dda4689`, with the throttle | 170 | about 900,000; 648,000 | 15 to 20 | 59% | **7.4** | 34 |
+| the same. The cores waited 56 s for their host | 140 | about 750,000; 567,000 | 16 to 25 | 55% | **10.3** | 33 |
+| the same | 120 | 923,000, which is all that was offered | 11.75 | 95% | 2.1 | 1.09 |
+
+At speed 120 the origin came out of its overloaded start by itself, in 25 s, and then took 10.5 to 11.3 µs a row outside audits. That run still failed its p99 of 1 s, since only 20 s are warm-up.
+At 170 the machine is full: the origin takes 15 cores, the six relays 6 and the lab 6. Even at 11.5 µs the three would need 26 cores, with nothing to make up for the start.
+So the spiral is gone, but a row still costs half as much again under overload, mostly for backlogs. The lab's own cost also rises, from 4 to 7 µs, and its memory grows with its queue.
+
+The throttle of `9dda4689` let rows wait longer than the ceiling had, since any gap in the lag began its second anew. It now reacts at once if it has lately acted. **That change was not measured,** nor were the changes one by one.
+
+| other runs | with the ceiling | `9dda4689` |
+|---|---|---|
+| `origin-overload`: `goodput_share`; drained and then recovered after, s; worst delivery, s | 0.87; 131 and 0; 0.15 | 0.96; 104 and 0; 0.72. **It failed,** on one false verdict |
+| `slow-origin`, three runs: p99, ms | 17; 25; 15 | 24; 22; 23 |
+| `crowd`, 432 trainers, 30 s measured: µs a row; p99, ms | 11.5; 109, with packed entries | not run |
+| A leader of six nodes loses power twice under 256 trainers: longest stall, s | 1.26; 1.41 | 1.26 |
+| The same with 12 nodes, one of them slow, and 64 trainers | | 1.39, with a p99 of 70 ms |
+| Hot rows: p50; p99, ms | | 23; 31, against 29; 54 with none |
+
+The false verdict hit the last of the three equal nodes to clear its queue, at 1.8 times as slow. Verdicts now use the limit that shedding had among nodes whose cores are all full. A unit test covers that, and the scenario was not run again.
+
+**`IntakeOpen` in the full shape still has no figure.** Three runs gave no output in 110 to 130 s. In the one whose logs were read, the 312 nodes were still connecting after 48 s.
+With 512 trainers, 12 nodes and 48 groups on six cores, all opened in 9.2 s and no leader was lost. That is 5 ms on the origin and 3 in the trainer for each pair of them, with a flat profile. So 3 s needs fewer connections.
+
+## Next
+
+- Begin `auto` on a grid, or choose one sooner. Every overload here began with its exact rows.
+- Followers convert up to 64,000 changes to backlog entries whenever their leader falls back, or their own log is full. That was three quarters of all conversions, and most were undone by the next note.
+- Find why the full shape is so slow to start.
 
 ## Not built
 

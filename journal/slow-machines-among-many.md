@@ -7,7 +7,7 @@ These causes were read from the nodes' logs and metrics, and from the trainers' 
 | what the records show | cause | change |
 |---|---|---|
 | Publishes took 5 s from the moment that `origin-9` took its groups back. The node answered each within 1 s of taking it, and its machine was a third idle | Most likely [the ceiling on the window](an-origin-that-does-not-collapse.md#feeds-first). A new leader's feeds are behind for a while. Its 1,850 answers a second are what 1 MB in flight allows | The node throttles only if its cores are full, and not just after it has gained a group |
-| 21 verdicts of sickness, and only 6 groups shed | Every virtual machine waits a little for cores, so all counted as overloaded, and one had to be 7 times as slow to shed. Waits under 150 ms led to a verdict and to no shedding | That limit holds only where the others' cores are full. A node also sheds one group a second while a verdict is building up |
+| 21 verdicts of sickness, and only 6 groups shed | Every virtual machine waits a little for cores, so all counted as overloaded, and one had to be 7 times as slow to shed. Waits under 150 ms led to a verdict and to no shedding | That limit holds only where the others' cores are full, and then for verdicts too. A node also sheds one group a second while a verdict is building up |
 | Three nodes were sick again 3 to 7 s after they had recovered | A trial with one group says little of six | A node that was slow takes its groups back one at a time, 3 s apart, as it does those that it has shed |
 | `origin-5` came to lead over a dozen groups, where most led 6 | An heir was chosen by its machine's speed alone | By its speed and by the rows that it leads and follows |
 | Nine leaders stepped down, and most of those groups stopped for a second | All three members were unfit. When one recovered, the leader had been unfit for over 2.5 s, and stepped down before it had tried a handover | The 2.5 s count from when there is a fit voter |

@@ -46,6 +46,5 @@ but this run cannot say whether CPU or memory ran out first. Overload did more h
 
 ## Next
 
-- Run 1,024 trainers again with `61ce6d66`, and record memory and `shared_share` for each second. Find the highest speed that passes.
-- Find why `origin-overload` does not drain. [An earlier run](taking-rows-last.md) kept its rate.
+- The collapse and `origin-overload` have since been [traced](an-origin-that-does-not-collapse.md).
 - Run `large` with `9a686d95`, in turns with the reference.

@@ -1,6 +1,6 @@
 # An overloaded origin that shares several cores with other processes still lets its feeds fall behind
 
-**Open.** Found by a model that profiled `crowd` past saturation, once, with epochs, turns and an early form of the publishers' queues.
+**Fixed in part.** Found by a model that profiled `crowd` past saturation, once, with epochs, turns and an early form of the publishers' queues.
 
 **How it showed.** `freshet-lab run crowd --size 512MB --speed 200 --trainers 432 --shards 1 --warm-up '8s real' --measure '14s real'`, without `warm_memory`, with every process on the same six cores.
 The origin acknowledged 203,000 of 373,000 rows a second. Mean staleness was 6.9 s, and only 38% of the rows crossed in shared blocks. No group lost its leader.
@@ -10,7 +10,9 @@ Applying took 48% of the origin's CPU, where it usually takes 23%, and recording
 A link's one sender falls 3 s behind, its region goes back to backlogs, and those make each row dearer, which keeps the origin overloaded. The relays were short of CPU too, and may have been the slower end.
 This may also be why the full `crowd` collapses on a new machine.
 
-**Not tried.** Let the number of turns, and a rest after each slice, follow the time that the node's threads wait for a core, which `machine/cpu` already measures.
-Bound what is proposed and not yet applied by time, and not by 128 MB.
+**Fix.** A node whose cores are full takes only half a second's work at a time, and [slows its trainers while its senders are behind](../an-origin-that-does-not-collapse.md).
+With `--size 256MB --speed 400` on six busy cores, 69% of the rows then crossed in shared blocks, and the worst delivery was 5.0 s. At half that speed it had been 29% and 19 s, on cores that were busier still.
 
-**Test.** Only that command. There is no expected failure yet.
+**Open.** With 1,024 trainers on 32 full cores, rows waited up to 7 and 10 s, against a limit of 5. The throttle has been made quicker since, and has not been measured again.
+
+**Tests.** `TestTrainersAreSlowedGentlyWhileTheFeedsLackCPUAndNeverStopped` and `TestASenderIsBehindOnlyIfItLeavesItsLinkUnusedWhileRowsWait` cover the two halves. Only the lab joins them, and there is no expected failure.

@@ -121,7 +121,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 133: [`verify` may never end](133-verify-never-ends.md)
 - 134: [A group can wait again after a good `resume`](134-waits-again-after-a-resume.md) (fixed in part)
 - 135: [Many trainers that open together, or many publishes that time out, can stall the origin](135-many-openings.md) (fixed in part)
-- 840: [An overloaded origin that shares several cores with other processes still lets its feeds fall behind](840-overload-on-shared-cores.md) (open)
+- 840: [An overloaded origin that shares several cores with other processes still lets its feeds fall behind](840-overload-on-shared-cores.md) (fixed in part)
 - 136: [`drain` stranded a shard whose relays did not know the new nodes](136-drain-strands-a-shard.md)
 - 137: [A group on two voters raised no warning](137-two-voters-no-warning.md)
 - 138: [After a crash, the log grew to 3.5 times the checkpoints](138-log-grows-after-a-crash.md)
