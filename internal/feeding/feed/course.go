@@ -7,7 +7,7 @@ type Beginning uint8
 const (
 	// Compared is a session that has both ends read every row (compare.go).
 	Compared Beginning = iota
-	// Filled is one that streams the rows of a receiver that has just started (fill.go).
+	// Filled is one that streams the rows of a receiver that has just started, or has long been away (fill.go).
 	Filled
 	// Rejoined is one that goes on from the receiver's position in the log (rejoin.go).
 	Rejoined

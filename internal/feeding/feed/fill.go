@@ -25,7 +25,7 @@ import (
 // So a fill that was interrupted resumes by itself, at any sender and after a restart: the receiver's last row says how far it got.
 
 const (
-	// fillTurns makes a fill's messages larger than usual. No lookups wait for a copy that is being filled.
+	// fillTurns makes a fill's messages larger than usual. As a rule no lookups wait for a copy that is being filled.
 	fillTurns = 4
 	// fillScanRows is about how many rows a fill looks at under the lock, if it finds few to send.
 	fillScanRows = 512
