@@ -19,9 +19,7 @@ Only the last was built. The others were judged by reading the clients.
 
 So the limit is soft. A group is measured every 50 ms, and whatever is taken meanwhile, or is in flight, passes it. With no capacity set, a request costs one more comparison.
 
-**Retries keep no record.** If a publish had written a row, that row or its tombstone has its version or a later one. So a row that is absent and older was refused, whatever the capacity is now.
-We first read the row as a lookup does, which gives an absent row the frontier's version, and the retry then said that refused rows were published. Both tests of retries showed that.
-Recording the refused positions would not do, since a member that replays would record others. One case stays inexact: a row that was refused, and that someone has written or deleted before the retry, is reported as published and then replaced.
+**A retry is answered from a record** of the rows that its original refused. At first it was answered from the rows, which [was wrong](bugs/1000-refused-rows-reported-as-published.md) once they had been written again.
 
 ## Clients
 

@@ -5,6 +5,7 @@ package ledger
 //
 // Only the leader measures the group, so the members' configurations may differ. They agree on which rows are refused,
 // even if one replays the entry over an image that ran ahead: a row there is as the others saw it, or else newer than the entry.
+// What they tell a retry is in refused_rows.go.
 
 import (
 	"slices"
@@ -12,7 +13,6 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
-	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
 
@@ -44,12 +44,29 @@ func storedRow(rows *rowset.Set, id row.Table, key row.Key) row.Row {
 	return row.Row{Version: rows.DroppedAt(table)}
 }
 
-// reportRefused answers a retry without any record of what the original did. If that had written a row, the row or its
-// tombstone would still be there, whatever the capacity is now. Once tombstones of that age have gone, only the retry's own flag is left to go by.
-func (l *Ledger) reportRefused(at int, retry publish, original row.Version) {
-	if original > l.copies[at].Partition.Rows.Horizon || retry.Has(entry.NoNewRows) {
-		l.removeNew(at, original)
+// recordRefused follows a publish with NoNewRows, so that its retry can be told the same.
+func (l *Ledger) recordRefused(p publish, version row.Version, isSure bool) {
+	if len(p.Writer) == 0 {
+		return
 	}
+	var refused positionSet
+	for i, position := range l.unchanged.Positions {
+		if l.unchanged.Versions[i] == batch.Refused {
+			refused = refused.with(position)
+		}
+	}
+	l.refusedRows.add(l.writers.byName[string(p.Writer)], version, refused, isSure)
+}
+
+// removeRefused takes out of a copy's writes those that the original of a retry refused, and reports them again.
+func (l *Ledger) removeRefused(at int, refused positionSet) {
+	l.writes[at] = slices.DeleteFunc(l.writes[at], func(write exporter.Write) bool {
+		if !refused.has(write.Position) {
+			return false
+		}
+		l.noteUnchanged(write.Position, batch.Refused)
+		return true
+	})
 }
 
 // RowBytes returns what counts against the group's capacity: the values of its live rows, without dense layers.

@@ -42,6 +42,9 @@ func (l *Ledger) writeRows(now time.Duration, p publish, version row.Version) (e
 			}
 		})
 	}
+	if p.Has(entry.NoNewRows) {
+		l.recordRefused(p, version, err == nil)
+	}
 	return err
 }
 

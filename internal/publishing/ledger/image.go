@@ -24,7 +24,7 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
 
-// image is a run of sections: the summary as JSON in gzip, and then each copy.
+// image is a run of sections: the summary as JSON in gzip, then each copy, and last any records of refused rows.
 //
 // The summary is exact as of Freeze. The copies are saved while publishing goes
 // on, and may be ahead of it. Replay gives each entry the version that it had
@@ -37,6 +37,7 @@ type image struct {
 	incarnation int
 	summary     summary
 	copies      []*exporter.Copy
+	refusedRows *refusedRows
 	frontiers   []row.Version
 	// damaged says that the summary's version is not to be trusted.
 	damaged bool
@@ -72,33 +73,34 @@ func (s *summary) lineageSum() history.Sum {
 }
 
 // write compresses the summary. No part of it can be recomputed, so even a node whose disk has filled must find room for all of it.
-func (s *summary) write(w io.Writer) error {
+func (s *summary) write(w io.Writer) error { return writeCompressed(w, s) }
+
+func writeCompressed(w io.Writer, value any) error {
 	compressed, err := gzip.NewWriterLevel(w, gzip.BestSpeed)
 	if err != nil {
 		return err
 	}
-	return errors.Join(json.NewEncoder(compressed).Encode(s), compressed.Close())
+	return errors.Join(json.NewEncoder(compressed).Encode(value), compressed.Close())
 }
 
-// readSummary reads a whole section. Older images have the JSON uncompressed.
-func readSummary(section io.Reader) (s summary, err error) {
+// readCompressed reads a whole section. Older images have the JSON uncompressed.
+func readCompressed(section io.Reader, value any) error {
 	buffered := bufio.NewReader(section)
 	first, err := buffered.Peek(1)
 	if err != nil {
-		return s, err
+		return err
 	}
 	section = buffered
 	if first[0] != '{' {
 		if section, err = gzip.NewReader(buffered); err != nil {
-			return s, err
+			return err
 		}
 	}
 	text, err := io.ReadAll(section)
 	if err != nil {
-		return s, err
+		return err
 	}
-	err = json.Unmarshal(text, &s)
-	return s, err
+	return json.Unmarshal(text, value)
 }
 
 // Freeze is part of group.Machine.
@@ -115,9 +117,10 @@ func (l *Ledger) Freeze() group.Image {
 	if l.writers.damaged() || len(frozen.Writers) != len(l.writers.names) {
 		l.MarkDamaged()
 	}
+	l.refusedRows.forgetUnneeded(l.writers, l.version)
 	return &image{
 		ledger: l, backlogRatio: math.MaxFloat32, incarnation: l.incarnation, summary: frozen, copies: l.copies,
-		catalog: l.catalog.Load(), sum: frozen.lineageSum(), damaged: l.versionDamaged(),
+		catalog: l.catalog.Load(), sum: frozen.lineageSum(), damaged: l.versionDamaged(), refusedRows: l.refusedRows,
 	}
 }
 
@@ -148,6 +151,12 @@ func (m *image) Save(w io.Writer) error {
 	if errors.Is(err, rowset.ErrDamaged) {
 		return group.ErrMemory
 	}
+	if err == nil {
+		err = m.refusedRows.save(w)
+	}
+	if errors.Is(err, group.ErrMemory) {
+		m.ledger.MarkDamaged()
+	}
 	m.ledger.undo.Sync()
 	return err
 }
@@ -161,8 +170,8 @@ func (m *image) Saved() {
 // Load is part of group.Machine. After an error the ledger must be dropped.
 func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 	l.Reset(now) // frees the old rows first, so that the node never holds the group twice
-	saved, err := readSummary(&sectionReader{r: r})
-	if err != nil {
+	var saved summary
+	if err := readCompressed(&sectionReader{r: r}, &saved); err != nil {
 		return fmt.Errorf("the writers of group %d: %w", l.group, err)
 	}
 	l.setVersion(saved.Version)
@@ -187,7 +196,11 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 	l.setHistory(saved.History, saved.NextTerm)
 	l.refusals.Load(history.Position{History: saved.History, Highest: saved.Version}, saved.Lineage)
 	l.reviewClaims(now)
-	if _, err := io.ReadFull(r, make([]byte, 1)); err != io.EOF {
+	rest := bufio.NewReader(r)
+	if err := l.refusedRows.load(rest); err != nil {
+		return fmt.Errorf("what follows the last partition of group %d: %w", l.group, err)
+	}
+	if _, err := rest.Peek(1); err != io.EOF {
 		return errors.Join(fmt.Errorf("group %d does not end after its last partition", l.group), err)
 	}
 	return nil

@@ -48,12 +48,17 @@ func (l *Ledger) renewUpTo(p publish) row.Version {
 func (l *Ledger) answerRetry(p publish, version row.Version) (err error) {
 	by := l.writers.byName[string(p.Writer)]
 	yieldedAbove := by.yieldOf(p.Sequence)
+	refused, isIntact := l.refusedRows.of(by, version)
+	if !isIntact {
+		l.MarkDamaged()
+		return errAnswerInDoubt
+	}
 	for at, held := range l.copies {
+		l.removeRefused(at, refused)
 		damaged := l.withCopy(at, func() {
 			if yieldedAbove != 0 {
 				l.removeYielded(at, by, yieldedAbove, version)
 			}
-			l.reportRefused(at, p, version)
 			held.ReportSparedLocked(version, l.writes[at], exporter.Sparing{Spared: l.noteUnchanged, RenewUpTo: l.changes.Rewritten})
 		})
 		if damaged {
