@@ -45,10 +45,12 @@ One run in each line, on 32 AMD EPYC cores of which other work took about eight.
 | the targets; the aims | 960,000 | 10; 5 | 3; 1.5 | | 60; 20 |
 
 In `large`, the third program had the crashed host ready after 12.1 s, and had caught up 3.6 s after the relay's death.
+With `042093c9`, whose survey keeps its keys, that took 1.9 s, and rows stopped for **1.7 s** (target 3, aim 1.5). The crash again took **12.1 s** (target 14.9, aim 7.5), so reusing a fill's buffers gained nothing there.
+Both runs were ended before their verdicts. `faults` has not been repeated since [the changes for four-core relays](back-to-the-log.md).
 
 ## Why the backlog for each host stays
 
-In these runs a host's feed records nothing, whatever the fault: the pause and the relay's death rejoin the log, and the crash has a tail. So the backlog costs nothing where the log can serve. It is left for what the log cannot do:
+In the last run of `faults`, all but 2 of the hosts' sessions after a fault recorded nothing: the pause and the relay's death rejoin the log, and the crash has a tail. So the backlog costs nothing where the log can serve. It is left for what the log cannot do:
 
 | case | without it |
 |---|---|
