@@ -79,14 +79,6 @@ func (p *Pacer) FallsBehind(now time.Duration) {
 	}
 }
 
-// Patience returns for how long work that is behind should still leave lookups a core. After that it must keep up first.
-func (p *Pacer) Patience() time.Duration {
-	if p == nil {
-		return 0
-	}
-	return p.shift.target / doublingsPerTarget
-}
-
 // WatchNetwork comes before work that is long beside a lookup. It has another thread wait for the network meanwhile.
 //
 // Go runs a goroutine on the very thread that saw its socket become ready, and wakes none to wait in its place.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/background"
@@ -77,7 +76,7 @@ func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 	}
 	var sender sync.WaitGroup
 	sender.Go(func() { socket.fail(s.send(x.Pacer)) })
-	socket.fail(s.receive(x.Pacer, x.hello.Node.Role, remote, x.allowancesOf(remote)))
+	socket.fail(s.receive(x.Pacer, remote, x.allowancesOf(remote)))
 	sender.Wait()
 	if reason := context.Cause(socket.ctx); !errors.Is(reason, context.Canceled) {
 		x.log.Info("disconnected", "peer", remote.Name, "site", remote.Site, "reason", reason)
@@ -123,7 +122,7 @@ func (x *Exchange) noteNamesake(loser, winner replica.Identity) {
 }
 
 // receive takes in frames until the connection fails.
-func (s *session) receive(pacer *background.Pacer, own replica.Role, remote replica.Identity, allowances []allowance) error {
+func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allowances []allowance) error {
 	count := workersForCores()
 	if remote.Role == replica.Host {
 		count = 0 // a host sends few rows, and must not be able to keep more than one core busy
@@ -132,28 +131,19 @@ func (s *session) receive(pacer *background.Pacer, own replica.Role, remote repl
 	defer workers.close()
 	dispatcher := &dispatcher{workers: workers, ctx: s.socket.ctx, allowances: allowances}
 	s.peer.SetDispatcher(dispatcher)
-	var patience time.Duration // a relay has none, since its hosts wait for it
-	if own == replica.Host {
-		patience = pacer.Patience()
-	}
 	rests := false // whether the last frame was of a catch-up, which makes way for lookups by resting
 	live := saturation{windowBegan: clock.Now()}
 	deliver := func(frame []byte) error {
 		// Rows come over several connections, which together could take every core from the lookups.
-		// But within a region, one that stays so busy that it shares out its messages must keep up first.
-		// A host's replay of the log after a pause is over sooner.
+		// But within a region, one that is so busy that it shares out its messages must keep up first.
 		arrived := clock.Now()
 		isLong := len(frame) >= longFrame && remote.Role != replica.Host
-		mayWait := !rests && !workers.hasBeenShared(arrived, patience)
-		if workers.pacer = nil; isLong && mayWait && workers.shared {
-			workers.pacer = pacer
-		}
+		mayWait := !rests && !workers.shared
 		if s.socket.permit != nil || isLong && mayWait {
 			dispatcher.core = pacer.TakeCore()
 		}
 		// Frames come in bursts. The thread that was woken for the first of a burst goes on watching during the rest.
-		// A busy connection has no such rests, and yields before each frame.
-		if isLong && dispatcher.core.Taken() && (s.socket.hasWaited.Swap(false) || workers.shared) {
+		if isLong && dispatcher.core.Taken() && s.socket.hasWaited.Swap(false) {
 			background.WatchNetwork()
 		}
 		began := clock.Now()

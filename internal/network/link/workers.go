@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/coding"
-	"github.com/larkfeed/freshet/internal/machine/background"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
@@ -37,14 +36,9 @@ type workers struct {
 	running sync.WaitGroup
 	// frame is the one whose messages are being dispatched, or nil if its memory is never used again.
 	frame *frameBuffer
-	// core is what the reader has taken for that frame. pacer, unless nil, is from whom a worker takes one for each of its messages.
-	core  background.Core
-	pacer *background.Pacer
 
 	// shared says that messages go to the workers. It is chosen again at the end of each window.
-	shared bool
-	// sharedSince is when it last became true.
-	sharedSince time.Duration
+	shared      bool
 	windowBegan time.Duration
 	worked      atomic.Int64 // in this window, by the reader and the workers together
 	// untaken is for takeWorked.
@@ -68,7 +62,6 @@ type job struct {
 	handle func(*coding.Decoder)
 	// frame has been retained for the job.
 	frame *frameBuffer
-	pacer *background.Pacer
 }
 
 // workersForCores returns how many workers a connection may have on this machine.
@@ -117,16 +110,14 @@ func (w *workers) Dispatch(id partition.CopyID, handle func(*coding.Decoder)) {
 	own.pending.Add(1)
 	chosen.pending.Add(1)
 	w.frame.retain()
-	w.core.Release() // the queue may be full, and its worker waiting for a core
-	chosen.queue <- job{own, handle, w.frame, w.pacer}
+	chosen.queue <- job{own, handle, w.frame}
 }
 
 func (w *workers) serve(self *worker) {
 	var decoder coding.Decoder
 	for next := range self.queue {
-		core, began := next.pacer.TakeCore(), clock.Now()
+		began := clock.Now()
 		next.handle(&decoder)
-		core.Release()
 		next.frame.release()
 		took := int64(clock.Now() - began)
 		w.worked.Add(took)
@@ -140,18 +131,10 @@ func (w *workers) serve(self *worker) {
 func (w *workers) frameRead(began, now time.Duration) {
 	worked := time.Duration(w.worked.Add(int64(now - began)))
 	if window := now - w.windowBegan; window >= loadWindow {
-		if !w.shared {
-			w.sharedSince = now
-		}
 		w.shared = worked > window/2
 		w.windowBegan = now
 		w.worked.Store(0)
 	}
-}
-
-// hasBeenShared reports whether the connection has been busy for so long, without a break.
-func (w *workers) hasBeenShared(now, length time.Duration) bool {
-	return w.shared && now-w.sharedSince >= length
 }
 
 // takeWorked returns for how long the workers have worked since the last call.

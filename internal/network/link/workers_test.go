@@ -7,11 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/coding"
-	"github.com/larkfeed/freshet/internal/machine/background"
-	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
@@ -95,52 +92,5 @@ func TestAnyTwoPartitionsOfABusyConnectionAreHandledSideBySide(t *testing.T) {
 			}
 			close(met)
 		})
-	}
-}
-
-func TestPacedWorkersLeaveLookupsACore(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	pacer := background.NewPacer(time.Minute)
-	pacer.LookedUp(clock.Now() + time.Hour)
-	w := newWorkers(2)
-	w.shared, w.pacer, w.core = true, pacer, pacer.TakeCore()
-	var working atomic.Int32
-	finished := make(chan struct{})
-	go func() {
-		defer close(finished)
-		defer w.close()
-		for i := range 10 * workerQueue {
-			w.Dispatch(partition.BaseModel.Copy(partition.ID(i%2)), func(*coding.Decoder) {
-				defer working.Add(-1)
-				if working.Add(1) > 1 {
-					t.Error("workers have taken both cores")
-				}
-				time.Sleep(100 * time.Microsecond)
-			})
-		}
-	}()
-	select {
-	case <-finished:
-	case <-time.After(time.Minute):
-		t.Fatal("the reader waits for its workers, and has the core that they need")
-	}
-}
-
-func TestAConnectionMustKeepUpFirstOnlyAfterItHasStayedBusy(t *testing.T) {
-	const patience = 5 * loadWindow
-	w := newWorkers(2)
-	now := w.windowBegan
-	spend := func(windows int, busy time.Duration) bool {
-		for range windows {
-			now += loadWindow
-			w.frameRead(now-busy, now)
-		}
-		return w.hasBeenShared(now, patience)
-	}
-	if spend(3, loadWindow) || spend(1, 0) || spend(5, loadWindow) {
-		t.Error("a short spell, or two with a break between them, counted as a long one")
-	}
-	if !spend(1, loadWindow) || spend(1, 0) {
-		t.Error("a long spell did not count, or still did once it was over")
 	}
 }
