@@ -129,6 +129,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A host listens to one relay, and level hosts share a feed](one-relay-and-one-block.md)
 - [A relay forwards the blocks that it imports](forwarding-coded-blocks.md)
 - [A host applies a row in one pass, from bit planes](a-row-in-one-pass.md)
+- [What a host spends on a row](what-a-host-spends.md)
 - [What a relay spends on a row](what-a-relay-spends.md)
 - [Catching up under load](catching-up-under-load.md)
 - [Ten gigabits take many connections, not lanes](filling-ten-gigabits.md)

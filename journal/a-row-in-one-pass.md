@@ -74,7 +74,4 @@ The host's 457 is of the version that only prefetched row by row; see below.
 
 ## Next
 
-First run `wide` in turns with the reference on a quiet machine, each with its own benchmark program, and profile a relay that feeds 19 hosts.
-
-Of a host's time in a small shard, two fifths were decoding with the search for bases, a fifth storing, and the rest wake-ups, TLS, the copy that protobuf makes of each block, and its collection.
-Blocks that alias the frame would save about a tenth. The importer spends 0.12 µs on the planes, partly since it widens both rows to float32 in passes of their own.
+The work goes on in [what a host spends](what-a-host-spends.md), which meets the host's aim. The importer spends 0.12 µs on the planes, partly since it widens both rows to float32 in passes of their own.
