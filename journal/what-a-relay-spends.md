@@ -65,9 +65,21 @@ In the last two the machine was 90% busy, so the hosts may have been the limit. 
 
 ## The rate that a shard holds
 
-With a host at half its former cost, `wide --rate 1300000 --seed 7731` **held for its 60 s,** which is twice the reference's rate. A relay took 2.38 µs a row, or 0.47 of the reference's, a host 0.45 and the stand-in 2.52.
+With a host at half its former cost, `wide --rate 1300000 --seed 7731` **held for its 60 s,** which is twice the rate that the reference has held on other machines. A relay took 2.38 µs a row, a host 0.45 and the stand-in 2.52.
 The mean lag was 70 ms and the worst 0.44 s, and a fifth of the machine was idle. That is one run, beside other work.
 An earlier run at 1.6 million **failed:** it used the machine up, fell behind, and stayed behind until the writes stopped.
+
+Then `a67a029e` and the reference ran on one quiet machine of 32 cores, on which the stand-in's row costs a third more. One run each. The reference's benchmark was given the two new figures, and its cores waited 22 s for their host.
+
+| | rows a second | | relay, µs a row | host | mean lag, ms | lookups' p99, ms |
+|---|---|---|---|---|---|---|
+| `b66370e3` | 650,000 | held | 5.02 | 1.68 | 89 | 21 |
+| now | 650,000 | held | 3.12 | 0.65 | 62 | 6.7 |
+| now | 1,450,000 | **fell behind** | 3.07 | 0.55 | 8,783 | 26 |
+| now | 1,600,000 | **fell behind** | 3.10 | 0.44 | 15,759 | 28 |
+
+So on one machine a relay takes **0.62 of the reference's CPU: within 0.85, and not half.** The beats cost no staleness against the reference, which has little room at its rate.
+At 1.45 million the processes need about 29 of the 32 cores. No rate between 650,000 and that was run there, so twice the reference's rate is shown only on the faster machine.
 
 The stand-in was not changed. Three quarters of its CPU is the product's own exporter and coder, and making the rows takes 0.26 µs.
 
