@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/coding"
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
@@ -39,7 +40,7 @@ type fill struct {
 	images []image
 	above  row.Version
 	// changedAbove is the sender's frontier when the session began. No older row can have changed since.
-	changedAbove row.Version
+	changedAbove frontier.Floor
 	// lead is how many more bytes the fill has sent than its tail has.
 	lead int
 }
@@ -137,7 +138,7 @@ func (s *Sender) grantFill(request *wire.Subscribe) {
 		return
 	}
 	c := s.opening
-	c.fill = &fill{above: above, changedAbove: s.feed.partition.Rows.Frontier}
+	c.fill = &fill{above: above, changedAbove: frontier.NewFloor(s.feed.partition.Rows.Frontier)}
 	for i := range c.todo {
 		if whole := &c.todo[i]; !whole.table.ID().Dense() {
 			whole.unfilled, whole.lastFilled = whole.end, math.MaxUint64
@@ -243,7 +244,7 @@ func (s *Sender) gather(now time.Duration, table *rowset.Table, first, last row.
 			continue
 		}
 		scratch.changes, scratch.slots = append(scratch.changes, coding.Change{Row: r}), append(scratch.slots, slot)
-		if r.Version > s.opening.fill.changedAbove && f.backlog.Len() > 0 {
+		if r.Version > s.opening.fill.changedAbove.Version() && f.backlog.Len() > 0 {
 			f.delivered(now, refOf(table, slot), scope{}.holding(r))
 		}
 	}

@@ -52,7 +52,7 @@ func (s *Sender) recordSome(now time.Duration) {
 		}
 		entry := log.At(u.next)
 		if !s.isNeedless(&entry.Block) {
-			s.feed.recordBlock(now, &entry.Block, entry.Floor.Version())
+			s.feed.recordBlock(now, &entry.Block, s.floorOf(entry.Floor))
 		}
 		left -= entry.Block.size().Memory
 	}

@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/coding"
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
+	"github.com/larkfeed/freshet/internal/storage/store"
 )
 
 // A receiver that is being filled cannot decode the logged blocks, since it lacks most of their bases. Its session reads the log all the
@@ -24,13 +26,23 @@ import (
 // had more bytes than the fill, or has fallen off the log, the changes wait in the backlog instead.
 // They merge there, so that costs at most one more copy of the rows.
 //
-// Invariant: while a session sends a tail it has forwarded no block, so none awaits a receipt.
+// Invariants: while a session sends a tail it has forwarded no block, so none awaits a receipt. And a change is left only to a
+// later entry of the log, never to the backlog, whose floor for the row would know nothing of it.
 
 // sendsTail reports whether the session reads the log for a fill that has keys left to reach.
 func (s *Sender) sendsTail() bool { return s.forwarding == forwarding && s.opening.hasUnfilledKeys() }
 
 func (c *comparison) hasUnfilledKeys() bool {
 	return c.hasImages() || c.fill != nil && slices.ContainsFunc(c.todo, func(whole stretch) bool { return whole.unfilled > 0 })
+}
+
+// floorOf returns the floor for the rows of a logged block that go to the backlog, given the block's own.
+// A tail may have left earlier changes of those rows to this block, so the receiver may lack any since the fill began.
+func (s *Sender) floorOf(logged frontier.Floor) row.Version {
+	if s.opening.hasUnfilledKeys() {
+		return min(logged.Version(), s.opening.fill.changedAbove.Version())
+	}
+	return logged.Version()
 }
 
 // unfilledKeys is the keys of one table that a fill has yet to reach.
@@ -111,11 +123,19 @@ func (s *Sender) gatherTail(block *loggedBlock, scratch *Scratch) (intact bool) 
 		if !present {
 			continue // its tombstone was dropped, so the session is BelowHorizon
 		}
-		if r := table.Row(slot); r.Version <= changedAgain {
+		if r := table.Row(slot); r.Version <= changedAgain || s.feed.isPending(table, slot) {
 			scratch.changes, scratch.slots = append(scratch.changes, coding.Change{Row: r}), append(scratch.slots, slot)
 		} else {
 			p.Rows.Read(table, slot) // which checks that version
 		}
 	}
 	return block.hasItsKeys()
+}
+
+func (f *Feed) isPending(table *rowset.Table, slot store.Slot) bool {
+	if !f.hasPendingRows() {
+		return false
+	}
+	_, pending := f.backlog.Get(refOf(table, slot))
+	return pending
 }
