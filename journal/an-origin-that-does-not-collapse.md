@@ -99,10 +99,12 @@ The throttle of `9dda4689` let rows wait longer than the ceiling had, since any 
 | The same with 12 nodes, one of them slow, and 64 trainers | | 1.39, with a p99 of 70 ms |
 | Hot rows: p50; p99, ms | | 23; 31, against 29; 54 with none |
 
-The false verdict hit the last of the three equal nodes to clear its queue, at 1.8 times as slow. Verdicts now use the limit that shedding had among nodes whose cores are all full. A unit test covers that, and the scenario was not run again.
+The false verdict hit the last of the three equal nodes to clear its queue, at 1.8 times as slow. Verdicts now use the limit that shedding had among nodes whose cores are all full. The scenario then passed once, at `784fc254`, on six cores of a busy machine: 1.19, drained after 76 s, and 0.5 s at worst.
+Its search found only 67,600 rows a second, against 95,000 on the quiet machine, so that share is flattered.
 
 **`IntakeOpen` in the full shape still has no figure.** Three runs gave no output in 110 to 130 s. In the one whose logs were read, the 312 nodes were still connecting after 48 s.
 With 512 trainers, 12 nodes and 48 groups on six cores, all opened in 9.2 s and no leader was lost. That is 5 ms on the origin and 3 in the trainer for each pair of them, with a flat profile. So 3 s needs fewer connections.
+With 80 nodes in four regions and 256 trainers on six cores, `dbe9fe4c` took 7.5 s, and the regions used more CPU than the origin. `784fc254` took 15.5 s, but shared its cores with another run, so a regression is neither shown nor ruled out.
 
 ## Next
 
