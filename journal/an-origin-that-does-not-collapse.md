@@ -104,7 +104,7 @@ Its search found only 67,600 rows a second, against 95,000 on the quiet machine,
 
 **`IntakeOpen` in the full shape still has no figure.** Three runs gave no output in 110 to 130 s. In the one whose logs were read, the 312 nodes were still connecting after 48 s.
 With 512 trainers, 12 nodes and 48 groups on six cores, all opened in 9.2 s and no leader was lost. That is 5 ms on the origin and 3 in the trainer for each pair of them, with a flat profile. So 3 s needs fewer connections.
-With 80 nodes in four regions and 256 trainers on six cores, `dbe9fe4c` took 7.5 s, and the regions used more CPU than the origin. `784fc254` took 15.5 s, but shared its cores with another run, so a regression is neither shown nor ruled out.
+With 80 nodes in four regions and 256 trainers on six cores, `dbe9fe4c` took 7.5 s, and the regions used more CPU than the origin. `784fc254` took 7.4 s, and 15.5 s while it shared its cores with another run.
 
 ## Next
 

@@ -14,6 +14,8 @@ These causes were read from the nodes' logs and metrics, and from the trainers' 
 
 The election after the loss of power took 1 s. Publishes then took about 2 s for 15 s, which fits heirs that were throttled or full.
 
+The next run on separate machines (`042093c9`) had these changes among others. A loss of power stalled publishes for 1.5 s, and the p99 was 290 ms, but 3 s on one trainers' machine that lost 37% of its time.
+
 ## What is left
 
 - Even between these events, each second's slowest batch took 200 to 450 ms, since a batch waits for the slowest of 144 groups. A p99 of 250 ms needs steadier machines, or fewer groups on the slow ones.
