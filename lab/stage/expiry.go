@@ -133,7 +133,7 @@ func (t *expiringTrainer) awaitOnlyKeptRows(ctx context.Context, region string) 
 	defer reader.Close()
 	for sleep(ctx, expiringRound) {
 		t.train(ctx, false)
-		rows, err := reader.Lookup(ctx, expiringTable.Name, t.ids)
+		rows, err := reader.InRelease(baseRelease).Lookup(ctx, expiringTable.Name, t.ids) // another may be live for a while
 		isWrong := func(id uint64) bool { return (rows.Value(int(id)) != nil) != (id < keptRows) }
 		if err == nil && !slices.ContainsFunc(t.ids, isWrong) {
 			break

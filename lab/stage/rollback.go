@@ -88,7 +88,7 @@ func (s *stage) playRollback(ctx context.Context, planned scenario.Rollback) err
 	began := s.now()
 	s.say("%9s  the operator rolls %d rows back", report.Clock(began.Seconds()), expected.Rows())
 	s.rollbacks.endedAt.Store(math.MaxInt64)
-	refusal := s.cluster.Operate(ctx, "rollback", "--to", point.Format(time.RFC3339))
+	refusal := s.cluster.Operate(ctx, "rollback", "--release", baseRelease, "--to", point.Format(time.RFC3339))
 	s.rollbacks.endedAt.Store(time.Now().UnixNano())
 	switch {
 	case refusal == nil:
@@ -141,7 +141,7 @@ func (s *stage) resumeWriters(ctx context.Context) error {
 	limited, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	for {
-		err := s.cluster.Operate(limited, "rollback", "--resume-writers", "--force")
+		err := s.cluster.Operate(limited, "rollback", "--release", baseRelease, "--resume-writers", "--force")
 		if err == nil {
 			return s.traffic.RestartTrainer(ctx)
 		}

@@ -103,6 +103,7 @@ func (c *Catalog) absorbReceipts(lost *Catalog, shared, revision uint64, poll Po
 		c.absorbLateReceipts(lost, names, shared, revision, poll.Held)
 		return
 	}
+	c.absorbDrops(lost, shared)
 	// `freshet reopen` will hold these receipts against the rows.
 	c.Receipts.Upgraded = c.Receipts.Upgraded || lost.Receipts.Upgraded
 	taken, loadedInBoth := map[row.Table]bool{}, Load{Kind: Lost, Began: revision}
@@ -125,6 +126,19 @@ func (c *Catalog) absorbReceipts(lost *Catalog, shared, revision uint64, poll Po
 	}
 	for _, point := range lost.Receipts.Points {
 		c.addPoint(point, revision)
+	}
+}
+
+// absorbDrops stops vouching for the tables that a lost catalog has dropped: it has no receipt where the shared one had.
+// `freshet redelete` will empty them. Their points stay, since the rows are served until then.
+func (c *Catalog) absorbDrops(lost *Catalog, shared uint64) {
+	for name, table := range lost.Tables {
+		ours, isKnown := c.Receipts.Tables[table]
+		_, recorded := lost.Receipts.Tables[table]
+		if isKnown && ours.Revision <= shared && !recorded && lost.Receipts.Upgraded && !lost.StateOfTable(name).Ended() {
+			ours.Issued = false
+			c.Receipts.put(table, ours)
+		}
 	}
 }
 

@@ -251,3 +251,17 @@ func TestAnImportEndsAKilledTrainersLoadThoughAnotherTableIsOpenedMeanwhile(t *t
 	l.expect("items", Whole)
 	l.expect("users", FirstLoad)
 }
+
+// `freshet redelete` will empty the table again.
+func TestARescueBringsBackNoReceiptOfADroppedTable(t *testing.T) {
+	backup := withOnlyBase(t)
+	backup.run(checkpoint, "items", OnlyThese)
+	lost := &loads{backup.Catalog, t}
+	lost.edit(func(e Edit) error { e.ForgetTable("items"); return nil })
+	files := filesOfTwoRegions()
+	files.Lost = []*Catalog{lost.Catalog}
+	(&loads{backup.Amend(files), t}).expect("items", Plain)
+
+	backup.run(patch, "items", OnlyThese) // the origin's own history has filled it since
+	(&loads{backup.Amend(files), t}).expect("items", Whole)
+}
