@@ -49,6 +49,8 @@ type wholeFreeze struct {
 	restarted []string
 	// setRight has NTP step the wall clocks of the frozen nodes at the thaw.
 	setRight bool
+	// leftWrong is a node that NTP has yet to reach.
+	leftWrong string
 	// onlyHostsServe says that no caller asks a relay.
 	onlyHostsServe bool
 	// callersFrozen says that the callers stopped too, and that nothing sets their clocks right.
@@ -72,7 +74,9 @@ func (f wholeFreeze) play(w *world) {
 	}
 	if f.setRight {
 		for _, n := range frozen {
-			n.wallError = 0
+			if n.Name != f.leftWrong {
+				n.wallError = 0
+			}
 		}
 	}
 	for _, name := range f.restarted {
@@ -83,6 +87,11 @@ func (f wholeFreeze) play(w *world) {
 	}
 	rate := w.rate
 	w.rate = min(rate, 4000)
+	if f.leftWrong != "" {
+		w.unaware = "east" // until the cut has ended, and a ping has brought that node the other clocks
+		w.run(time.Second)
+		w.unaware = ""
+	}
 	w.run(bound, func() {
 		for _, n := range w.withRole(replica.Relay, replica.Host) {
 			w.checkAnswer(n, pick(w.random, w.rows...))
@@ -148,6 +157,8 @@ func TestANodeWhoseClockIsSetRightAfterAFreezeServesAFrozenCallerNoOldRows(t *te
 		"the same, and a relay restarts":  {alsoFrozen: all, restarted: relays[:1]},
 		"the same, and both restart":      {alsoFrozen: all, restarted: relays},
 		"the same, and the host restarts": {alsoFrozen: all, restarted: all[2:]},
+		"all but the host are set right":  {alsoFrozen: all, leftWrong: all[2]},
+		"all but a relay are set right":   {alsoFrozen: all, leftWrong: all[0]},
 	} {
 		each.callersFrozen, each.setRight = true, true
 		t.Run(name, func(t *testing.T) { eachWithWallClocks(t, each.play) })

@@ -38,7 +38,7 @@ type restoring struct {
 	backedUp row.Version
 	// alarmsUntil is when nodes must have stopped saying that the origin has lost publishes.
 	alarmsUntil time.Duration
-	// unaware is a region that has never seen the lost publishes, and so cannot know that it is stale.
+	// unaware is a region that cannot know that it is stale, as when it has never seen the lost publishes.
 	unaware string
 	// offRecord are relays that follow the restored origin's new versions, of which the record knows nothing.
 	offRecord []*node

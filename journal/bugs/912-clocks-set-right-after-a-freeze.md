@@ -20,6 +20,7 @@ Every boot clock, wall clock and message reads the same in both, the callers' in
 **What is left, and why.** Until NTP has stepped both, the host serves on. With neither stepped, it hears what it hears in any healthy run. With only its own, it hears what it would if just that clock were wrongly stepped on a full link.
 With only the origin's, it hears what every host of every region would if one site's NTP server were wrong. The promises hold through wrong clocks, and the lab's `tangle` demands that a host with a stepped clock stays ready on a full link.
 The first of the three is an impossibility. The other two are the price of that demand: to refuse there, one clock would have to be able to stop a host, or one site's clocks the whole world, for 5 minutes.
+This list left out the relays' clocks, which [now count too](1001-relays-clocks-set-right-first.md).
 A node that has never heard the origin's clock, either itself or through its relays, has no such doubt.
 
 **What we got wrong.** The first try left the node's own clock to its tick, and the simulation served a stale row in the 20 ms before it. Each call now reads the wall clock, as those without a clock of their own did already.

@@ -488,6 +488,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 912: [A host served past the bound after a freeze, though NTP had set the clocks right](912-clocks-set-right-after-a-freeze.md)
 - 913: [Python's `NotReadyError` named only one of the partitions that a host refused](913-python-names-one-refused-partition.md)
 - 1000: [A retry at capacity reported refused rows as published](1000-refused-rows-reported-as-published.md)
+- 1001: [A host served past the bound after a freeze, though NTP had set its relays' clocks and the origin's right](1001-relays-clocks-set-right-first.md)
 - 900: [One stall failed batches that had half of their time left](900-one-stall-fails-batches.md)
 - 901: [A few lookups with short deadlines made an idle host seem overloaded](901-hasty-lookups-hold-back-others.md)
 - 902: [A writer that shared hot rows with another hardly cleared its backlog](902-overtaken-lane-shrinks-its-window.md)

@@ -42,6 +42,8 @@ type sender struct {
 	originWall Clock
 	// originLead is the least that the origin's wall clock led this node's boot clock by, when it last passed that on.
 	originLead time.Duration
+	// relayClock follows its wall clock for shared_step.go. It is nil for an origin node.
+	relayClock *relayClock
 	// metAfter is for ObserveSender to return.
 	metAfter time.Duration
 	// step is the jump that its wall clock last showed, if it is a relay's that was known before.
@@ -112,6 +114,10 @@ func (d *Detector) ObserveSender(epoch Epoch, reading Reading) (metAfter time.Du
 		d.measureLead(s, reading)
 		return frontier.Never
 	}
+	if s.relayClock == nil {
+		s.relayClock = new(relayClock)
+	}
+	s.relayClock.lead = reading.Wall - now
 	d.followSharedStep(now)
 	return s.metAfter
 }
