@@ -54,6 +54,8 @@ type Judge struct {
 	refusals           map[requestName]*refusal
 	pipelines          map[writerInEpoch]*pipeline
 	reservations       reservations
+	// turns has the time at which each writer's last reserved request was admitted.
+	turns map[writerInEpoch]time.Duration
 	// rewriteUntil is, for each table, when the last second copy that may yield stops being expected.
 	rewriteUntil map[row.Table]time.Duration
 	// awaited has the requests that may land although they were sent before an opening.
@@ -65,7 +67,7 @@ func NewJudge() *Judge {
 	return &Judge{
 		writes: recentRows{keepFor: keepWritesFor}, deletes: recentRows{keepFor: keepDeletesFor},
 		openingsBeforeRead: map[row.Table]lastWriters{}, refusals: map[requestName]*refusal{}, rewriteUntil: map[row.Table]time.Duration{},
-		pipelines: map[writerInEpoch]*pipeline{},
+		pipelines: map[writerInEpoch]*pipeline{}, turns: map[writerInEpoch]time.Duration{},
 	}
 }
 
@@ -160,7 +162,10 @@ func (j *Judge) Admit(now time.Duration, p entry.Publish, sent time.Duration) (v
 		verdict.Answered = earlier.noteOutcomeBefore(verdict.Answered)
 	}
 	j.pipelines[r.writer].note(now, r.Sequence, nil)
-	j.reservations.release(r)
+	if j.reservations.of(r) != nil {
+		j.reservations.release(r)
+		j.turns[r.writer] = now
+	}
 	verdict.Rewrite = p.Has(entry.SkipUnchanged) && now <= j.rewriteUntil[p.Table]
 	j.writes.add(now, r, 0, int(p.Writes))
 	j.deletes.add(now, r, int(p.Writes), p.Len())
@@ -177,7 +182,7 @@ func (j *Judge) judge(now time.Duration, r request, earlier *refusal) (verdict V
 	byWrites := j.writes.overtook(r, r.Len())
 	ahead := j.pipelines[r.writer].refusalAhead(r)
 	byCreation := byWrites && isSecondCopy && j.writes.named(r, earlier.absent, earlier.at)
-	if byRead || byDeletes || byCreation || byWrites && !(isSecondCopy && j.mayYield(r, earlier)) || ahead != nil || j.reservations.keepOut(now, r) {
+	if byRead || byDeletes || byCreation || byWrites && !(isSecondCopy && j.mayYield(r, earlier)) || ahead != nil || !j.hasTurn(r) && j.reservations.keepOut(now, r) {
 		verdict = j.refuse(now, r, earlier, byDeletes || byWrites || ahead != nil && ahead.forRows)
 		if isSecondCopy && ((byDeletes || byCreation) && ahead == nil || j.reservations.of(r) != nil) {
 			j.reservations.hold(r, earlier.absent, j.refusals[r.name()].until)
@@ -261,6 +266,7 @@ func (j *Judge) Forget(now time.Duration) {
 	maps.DeleteFunc(j.refusals, func(_ requestName, r *refusal) bool { return now > r.until+2*(r.until-r.at) })
 	maps.DeleteFunc(j.pipelines, func(_ writerInEpoch, p *pipeline) bool { return p.forget(now) })
 	j.reservations.forget(now)
+	maps.DeleteFunc(j.turns, func(_ writerInEpoch, at time.Duration) bool { return now > at+leastPatience })
 	maps.DeleteFunc(j.rewriteUntil, func(_ row.Table, until time.Duration) bool { return now > until })
 	j.awaited = slices.DeleteFunc(j.awaited, func(a Awaited) bool {
 		select {

@@ -1,6 +1,8 @@
 package overtaking
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -198,6 +200,35 @@ func TestARepeatOfASecondCopyThatHasLandedIsNotRefused(t *testing.T) {
 		r.send("fast", theirs)()
 		if refused := arrivals[0]().Overtaken; refused != (copies == 0) {
 			t.Errorf("copy %d is refused: %v", copies+1, refused)
+		}
+	}
+}
+
+// After a change of leader, every writer has a backlog. Each batch deletes one of the rows that the others write.
+func TestWritersThatDeleteEachOthersRowsClearTheirBacklogsInAFewRoundsEach(t *testing.T) {
+	const rows, backlog, roundsEach = 8, 32, 3
+	r := newRacetrack()
+	writers := make([]*pipeliner, rows)
+	for i := range writers {
+		writers[i] = &pipeliner{track: r, name: fmt.Sprint("writer-", i)}
+		b := writes(items, slices.Delete(run(0, rows), i, i+1)...)
+		b.Deletes = []uint64{uint64(i)}
+		writers[i].batches = slices.Repeat([]batch.Batch{b}, backlog)
+	}
+	for range roundsEach * len(writers) {
+		var arrivals [][]func() Verdict
+		for _, w := range writers {
+			arrivals = append(arrivals, w.send())
+		}
+		// This one is near the leader, and overtakes them all whenever it may.
+		r.send("fast", deletes(run(0, rows)...))()
+		for _, ofOne := range arrivals {
+			arriveAll(ofOne)
+		}
+	}
+	for _, w := range writers {
+		if w.published != backlog {
+			t.Errorf("%s has landed %d of %d batches", w.name, w.published, backlog)
 		}
 	}
 }

@@ -3,6 +3,9 @@ package overtaking
 // A copy cannot yield to a delete or to the creation of a row, so a writer that did either during every round trip would keep it out for good.
 // A request that is kept out of a second try in that way therefore reserves its rows. Requests of other writers that would delete or
 // create one are refused until its next copy has been admitted, or is no longer expected. The oldest reservation waits for no other.
+//
+// Once that copy is admitted, its writer has a *turn*: the requests that it had sent by then wait for no reservation.
+// Otherwise writers with backlogs would land only one request in each round trip between them, and might never catch up.
 
 import (
 	"slices"
@@ -21,6 +24,12 @@ type reservation struct {
 
 // reservations are oldest first.
 type reservations []*reservation
+
+// hasTurn reports whether a request was already on its way when a reserved one of its writer was admitted.
+func (j *Judge) hasTurn(r request) bool {
+	at, found := j.turns[r.writer]
+	return found && r.sent <= at
+}
 
 // keepOut reports whether a request deletes or creates a row of another writer's reservation that is older than its own.
 func (rs reservations) keepOut(now time.Duration, r request) bool {
