@@ -491,6 +491,8 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1001: [A host served past the bound after a freeze, though NTP had set its relays' clocks and the origin's right](1001-relays-clocks-set-right-first.md)
 - 1002: [Writers that delete each other's rows never caught up after a change of leader](1002-contended-deletes-never-catch-up.md)
 - 1010: [A fill's tail left a change to the backlog, which promised it too soon](1010-tail-leaves-a-change-to-the-backlog.md)
+- 1011: [The lab's chaos failed while one of its own releases was live](1011-lab-names-no-release.md)
+- 1012: [A rescue brought back the receipt of a dropped table](1012-rescue-brings-back-a-dropped-receipt.md)
 - 900: [One stall failed batches that had half of their time left](900-one-stall-fails-batches.md)
 - 901: [A few lookups with short deadlines made an idle host seem overloaded](901-hasty-lookups-hold-back-others.md)
 - 902: [A writer that shared hot rows with another hardly cleared its backlog](902-overtaken-lane-shrinks-its-window.md)
