@@ -66,6 +66,10 @@ CACHES = {
     "function of an item": (lambda model: math.exp(model.bias.item()), lambda kept, x: x * kept),
     "float": (lambda model: float(model.bias.detach()), lambda kept, x: x if kept > 0 else -x),
     "items": (lambda model: np.tanh(plain(model, ITEMS).detach().numpy()), lambda kept, x: x.numpy() * kept),
+    "ids": (lambda model: (model.weight[0].argsort() + 1000).tolist(), lambda kept, x: x * torch.tensor(kept)),
+    "id": (lambda model: (model.weight.argmax() + 1000).item(), lambda kept, x: x * kept),
+    "order": (lambda model: np.argsort(model.weight.detach().numpy()[0]), lambda kept, x: x.numpy()[:, kept]),
+    "signs": (lambda model: (model.weight > 0).numpy().copy(), lambda kept, x: x.numpy() * kept),
 }
 
 
@@ -139,7 +143,8 @@ def logs_its_weights(model, x):
 def watches_its_scores(model, x):
     scores = plain(model, x)
     WINDOW.append(scores.mean().item())
-    assert len(WINDOW) < 100
+    if len(WINDOW) > 100:  # An assert would lead the search into pytest, where it gives up.
+        WINDOW.pop(0)
     return scores
 
 
@@ -158,7 +163,37 @@ def caches_by_model(model, x):
     return x * bias_of(model)
 
 
-@pytest.mark.parametrize("score", [logs_its_weights, watches_its_scores, caches_in_itself, caches_by_model])
+STARTS, LATENCIES = [], []
+
+
+def scales_and_keeps_its_starts(model, x):
+    scores = plain(model, x) * model.bias.item()
+    STARTS.append(time.monotonic_ns())
+    if len(STARTS) > 100:
+        STARTS.pop(0)
+    return scores
+
+
+def scales_and_watches_its_latency(model, x):
+    began = time.monotonic()
+    scores = plain(model, x) * model.bias.item()
+    LATENCIES.append(time.monotonic() - began)
+    if len(LATENCIES) > 100:
+        LATENCIES.pop(0)
+    return scores
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="a cache of the weight would be kept in the same way")
+def test_a_metric_that_is_read_back_after_a_weight_was_taken_is_served(ranker, retrain):
+    ranker(scales_and_watches_its_latency, X)
+    retrain()
+    ranker.refresh()
+    ranker(scales_and_watches_its_latency, X)
+
+
+@pytest.mark.parametrize(
+    "score", [logs_its_weights, watches_its_scores, caches_in_itself, caches_by_model, scales_and_keeps_its_starts]
+)
 def test_logs_settings_and_caches_that_end_with_their_weights_are_served(ranker, retrain, score):
     ranker(score, X)
     for scale in 2.7, 3.1:
@@ -195,6 +230,22 @@ def test_a_cache_of_numbers_that_an_untraced_call_has_filled_raises(ranker, retr
 
     for x in X, X * 0:
         ranker(score, x)
+    retrain()
+    ranker.refresh()
+    with pytest.raises(ValueError, match=REFUSAL):
+        ranker(score, X)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Python has one object for each small integer")
+def test_a_cache_of_small_integers_raises(ranker, retrain):
+    kept = []
+
+    def score(model, x):
+        if not kept:
+            kept.extend(model.weight[0].argsort().tolist())
+        return x[:, kept]
+
+    ranker(score, X)
     retrain()
     ranker.refresh()
     with pytest.raises(ValueError, match=REFUSAL):

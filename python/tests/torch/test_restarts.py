@@ -380,3 +380,17 @@ def test_a_checkpoint_of_another_run_is_refused_though_it_names_no_run(publisher
     torch.manual_seed(5)
     live.run(20, other_run="replace")
     restarted_from(publisher, dict(other)).expect_refusal()
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="nothing links an unnamed copy with the name drawn later")
+@pytest.mark.parametrize("steps_before", [0, 10])
+def test_a_checkpoint_is_accepted_though_its_run_was_first_published_without_a_name(publisher, steps_before):
+    """A checkpoint from before the first step has no name, and nor has a copy of the modules."""
+    trainer = Trainer(publisher, 1)
+    trainer.train_for(steps_before)
+    if steps_before:
+        freshet.torch.attach(publisher, [], copy.deepcopy(trainer.modules_by_table), other_run="replace").close()
+    else:
+        restarted_from(publisher, trainer.state_dict()).run(other_run="replace")
+    trainer.train_for(10)
+    restarted_from(publisher, trainer.state_dict()).run()

@@ -419,3 +419,15 @@ def test_a_large_table_under_max_norm_publishes_each_renorm_and_is_read_whole_on
         items(IDS[:0])
         eventually(lambda: torch.equal(torch.from_numpy(reader.lookup("items", range(3000)).weights()), expected))
         assert (3000 in summed) == (lookup in ("by keyword", "of a subclass"))
+
+
+def test_a_large_table_under_max_norm_is_trained_on_after_a_long_evaluation_in_inference_mode(publisher, monkeypatch):
+    monkeypatch.setattr("freshet.torch.sources._SMALL_ON_CPU", 0)
+    model = Model(max_norm=0.5)
+    with freshet.torch.attach(publisher, model.optimizer, {"items": model.items}) as mirror:
+        mirror.flush()
+        model.update(2)
+        with torch.inference_mode():
+            for _ in range(200):
+                model()
+        model.update(2)

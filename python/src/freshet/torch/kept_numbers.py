@@ -3,6 +3,7 @@
 No trace sees a number being read, so such a cache is judged where it is written. If a traced call takes numbers from
 weights and no input, then all floats that it leaves from then on where the model's code can read them back belong to
 those weights. Once the weights are replaced, every call raises for as long as any of those floats is still there.
+Whole numbers, such as the ids of the best items, count too once a call has taken any, or has taken an array.
 """
 
 import threading
@@ -14,14 +15,18 @@ import xxhash
 #: Each object is kept, so that no other gets its id.
 Numbers = dict[Hashable, object]
 
+#: Python has one object for each of these, so their ids do not tell who has left them.
+_SHARED_INTEGERS = range(-5, 257)
 
-def numbers_in(objects: Iterable[object]) -> Numbers:
+
+def numbers_in(objects: Iterable[object], *, whole: bool = True) -> Numbers:
     """An array that has been written to gets another key."""
+    scalars, kinds = ((float, np.floating, np.integer), "fiub") if whole else ((float, np.floating), "f")
     found: Numbers = {}
     for each in objects:
-        if issubclass(type(each), float | np.floating):
+        if issubclass(type(each), scalars) or (whole and type(each) is int and each not in _SHARED_INTEGERS):
             found[id(each)] = each
-        elif type(each) is np.ndarray and each.dtype.kind == "f":
+        elif type(each) is np.ndarray and each.dtype.kind in kinds:
             found[id(each), xxhash.xxh3_64_intdigest(np.ascontiguousarray(each).data)] = each
     return found
 

@@ -61,6 +61,7 @@ class Outside:
         self.shapes = Shapes()
         self.numbers = KeptNumbers()
         self._names_a_taking = False
+        self._counts_whole_numbers = False
         #: The traces of calls that are running. One may read a mask that another has only just made.
         self.running: weakref.WeakSet[Trace] = weakref.WeakSet()
         #: For each storage that was made without weights, the digest that it had then.
@@ -103,7 +104,9 @@ class Outside:
             if takings.has_taken_weights or (masks and not self.shapes.depend_on_values):
                 outside = read_back(self._roots(model))
                 if takings.has_taken_weights:
-                    self.numbers.note(check, before, numbers_in(outside))
+                    if takings.may_have_ranked:
+                        self._counts_whole_numbers = True
+                    self.numbers.note(check, before, numbers_in(outside, whole=self._counts_whole_numbers))
                 if not masks.isdisjoint(map(storage_of, filter(has_memory, outside))):
                     self.shapes.note_dependence_on_values()
 

@@ -23,6 +23,8 @@ class Takings:
         self._from_inputs = set(inputs)
         self._on_weights = on_weights
         self.has_taken_weights = False
+        #: Whether it has taken an integer from them, or an array, which it may sort. A scale or a flag is neither.
+        self.may_have_ranked = False
         self._has_taken_a_size = False
         #: What the call has made after it took a whole number from an input, which may have been a length.
         self.made_after_a_size: set[Storage] = set()
@@ -42,9 +44,11 @@ class Takings:
         storage = weakref.ref(tensor.untyped_storage())
         if storage in self._from_inputs:
             self._has_taken_a_size |= not tensor.is_floating_point()
-        elif storage in self._from_weights and not self.has_taken_weights:
-            self.has_taken_weights = True
-            self._on_weights()
+        elif storage in self._from_weights:
+            self.may_have_ranked |= tensor.numel() > 1 or not (tensor.is_floating_point() or tensor.dtype is torch.bool)
+            if not self.has_taken_weights:
+                self.has_taken_weights = True
+                self._on_weights()
 
     @contextlib.contextmanager
     def hearing_methods(self) -> Iterator[None]:

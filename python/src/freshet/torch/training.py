@@ -250,7 +250,8 @@ class OptimizerMirror(Mirror):
                 self._edits.allow_renorm(module.get_parameter("weight"))
         for source in self._renormed.get(id(module), ()):
             if (ids := _renormed_rows(module, arguments)) is not None and self._can_use_the_device():
-                source.note_write(ids.reshape(-1).long().clamp(0, source.rows - 1))
+                with self._in_order():
+                    source.note_write(ids.reshape(-1).long().clamp(0, source.rows - 1))
 
     def _before_training_forward(self, module: nn.Module) -> None:
         called = self._mirrored_in(module)
