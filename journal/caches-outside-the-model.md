@@ -46,7 +46,7 @@ A mask is hashed when it is first trusted, so that a later write through `.data`
 
 No trace sees a Python number being read, so a cache of numbers is judged where it is written. **If a traced call takes numbers from weights and from no input, the floats that it then leaves where the model's code reads them back belong to those weights.** After a refresh every call raises while any of them is still there. [kept_numbers.py](../python/src/freshet/torch/kept_numbers.py) has it.
 
-The rule never compares values, so `math.exp(weight.item())` and a model that scores in NumPy are refused too. Three things keep sound programs working.
+Whole numbers were [added later](bugs/1030-cache-of-whole-numbers.md). The rule never compares values, so `math.exp(weight.item())` and a model that scores in NumPy are refused too. Three things keep sound programs working.
 
 - **A log is not read back.** A variable whose every use is a statement such as `LOG.append(x)` or `STATS[key] = x` is left out, by its bytecode.
 - **A setting that the program changes** is not written during the call.

@@ -490,6 +490,10 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1000: [A retry at capacity reported refused rows as published](1000-refused-rows-reported-as-published.md)
 - 1001: [A host served past the bound after a freeze, though NTP had set its relays' clocks and the origin's right](1001-relays-clocks-set-right-first.md)
 - 1010: [A fill's tail left a change to the backlog, which promised it too soon](1010-tail-leaves-a-change-to-the-backlog.md)
+- 1030: [A `Ranker` served a stale cache of whole numbers](1030-cache-of-whole-numbers.md) (fixed in part)
+- 1031: [`attach` refuses a checkpoint of the live run, if that run was first published without its name](1031-run-first-published-without-a-name.md) (open)
+- 1032: [A `Ranker` takes a metric that its model reads back for a cache](1032-metric-taken-for-a-cache.md) (open)
+- 1033: [An evaluation in inference mode stopped a trainer whose large table has `max_norm`](1033-inference-mode-under-max-norm.md)
 - 900: [One stall failed batches that had half of their time left](900-one-stall-fails-batches.md)
 - 901: [A few lookups with short deadlines made an idle host seem overloaded](901-hasty-lookups-hold-back-others.md)
 - 902: [A writer that shared hot rows with another hardly cleared its backlog](902-overtaken-lane-shrinks-its-window.md)

@@ -1,0 +1,13 @@
+# 1030: A `Ranker` served a stale cache of whole numbers
+
+**Fixed in part.** A wrong answer, found by a model that tested the rule.
+
+**Symptom.** A model keeps the ids of its best items in a global variable, as with `topk(...).indices.tolist()`, or keeps a NumPy array of integers or booleans that it has computed from weights. After a refresh it went on using them. The manual promised a refusal.
+
+**Cause.** The [rule for numbers](../caches-outside-the-model.md#numbers) looked only at floats.
+
+**Fix.** Whole numbers count too, once a call has taken an integer or an array from weights. A model that takes only a scale or a flag may still keep counters and timestamps.
+
+**What remains.** Python has one object for each integer from -5 to 256, so a list that has only those is missed. Judging them by their place in a container was considered. It would refuse for ever a list that each call fills again with some of the same values.
+
+**Tests.** Four new cases of `test_a_cache_of_numbers_raises_until_it_is_emptied` failed first. `test_a_cache_of_small_integers_raises` is expected to fail.
