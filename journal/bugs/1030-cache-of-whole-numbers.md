@@ -10,4 +10,6 @@
 
 **What remains.** Python has one object for each integer from -5 to 256, so a list that has only those is missed. Judging them by their place in a container was considered. It would refuse for ever a list that each call fills again with some of the same values.
 
+A cache of any numbers is missed too if it is in an object that is only called for its effects, as in `SCALER.apply(self, x)`. That statement has the form of `HISTOGRAM.observe(x)`, and both objects read their own state. A trace could tell them apart by whether the call writes to a tensor. That was not built. `test_a_cache_in_an_object_that_is_only_called_for_its_effects_raises` is expected to fail.
+
 **Tests.** Four new cases of `test_a_cache_of_numbers_raises_until_it_is_emptied` failed first. `test_a_cache_of_small_integers_raises` is expected to fail.

@@ -252,6 +252,29 @@ def test_a_cache_of_small_integers_raises(ranker, retrain):
         ranker(score, X)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a histogram is called in the same way")
+def test_a_cache_in_an_object_that_is_only_called_for_its_effects_raises(ranker, retrain):
+    class Scaler:
+        scale = None
+
+        def apply(self, model, x):
+            if self.scale is None:
+                self.scale = model.bias.item()
+            x.mul_(self.scale)
+
+    scaler = Scaler()
+
+    def score(model, x):
+        scaler.apply(model, x)
+        return x
+
+    ranker(score, X.clone())
+    retrain()
+    ranker.refresh()
+    with pytest.raises(ValueError, match=REFUSAL):
+        ranker(score, X.clone())
+
+
 def test_a_search_ends_at_the_first_code_that_computes_names(monkeypatch):
     """Such code is often a framework's, and leads to most of the process."""
 
