@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,6 +71,24 @@ func TestGoingBackToBetweenTwoCompletionsDeletesNothingUnasked(t *testing.T) {
 		t.Errorf("the origin has %d rows of %d", rows, whole)
 	}
 	c.mustCommand("rollback", "--to", between, "--force")
+}
+
+func TestADryRunSaysWhenTheRollbackNeedsForce(t *testing.T) {
+	c := startForRankersWithHistory(t)
+	empty := c.awaitRestorePoint()
+	c.mustCommand("import", c.checkpointOf(1, 100, 4))
+	whole := c.awaitRestorePoint()
+	c.mustCommand("import", c.checkpointOf(2, 200, 4))
+
+	const warning = "Without --force, the rollback would be refused"
+	if plan := c.mustCommand("rollback", "--to", empty, "--dry-run"); !strings.Contains(plan, warning) || !strings.Contains(plan, "had no rows") {
+		t.Errorf("the dry run to a time with no rows does not say why it needs --force:\n%s", plan)
+	}
+	c.refusedRollback("had no rows", "--to", empty)
+	if plan := c.mustCommand("rollback", "--to", whole, "--dry-run"); strings.Contains(plan, warning) {
+		t.Errorf("the dry run to a time when the tables were complete asks for --force:\n%s", plan)
+	}
+	c.mustCommand("rollback", "--to", whole)
 }
 
 func TestARegionIsReadyForARolledBackReleaseOnlyWithTheRestoredRows(t *testing.T) {

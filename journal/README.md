@@ -256,5 +256,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A check of the checkers and tests that changed with receipts and resumes](a-check-of-changed-checkers.md)
 - [A check of the arguments about freezes, imports and checkpoints, and of the tests beside them](a-check-of-the-last-arguments.md)
 - [The region's simulations on many seeds](many-seeds.md)
+- [A stranger follows the manual, and upgrades a cluster](a-stranger-follows-the-manual.md)
 
 [bugs/](bugs/README.md) has the bugs against the promises, one file each.

@@ -112,6 +112,9 @@ func (c *rollbackCommand) plan(ctx context.Context, origin *client.Origin) error
 	for _, name := range slices.Sorted(maps.Keys(plan.Regions)) {
 		fmt.Fprintf(columns, "%s\t%s\n", name, plan.Regions[name].AsDuration().Truncate(time.Second)+time.Second)
 	}
+	if plan.NeedsForce != "" && !c.Force {
+		fmt.Fprintf(columns, "\nWithout --force, the rollback would be refused: %s.\n", strings.TrimSuffix(plan.NeedsForce, "."))
+	}
 	fmt.Fprintln(columns, "\nThis was a dry run: nothing was changed.")
 	return columns.Flush()
 }

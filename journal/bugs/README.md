@@ -489,6 +489,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 913: [Python's `NotReadyError` named only one of the partitions that a host refused](913-python-names-one-refused-partition.md)
 - 1000: [A retry at capacity reported refused rows as published](1000-refused-rows-reported-as-published.md)
 - 1010: [A fill's tail left a change to the backlog, which promised it too soon](1010-tail-leaves-a-change-to-the-backlog.md)
+- 1020: [A rollback's dry run did not say that the rollback would be refused](1020-dry-run-is-silent-about-force.md)
 - 900: [One stall failed batches that had half of their time left](900-one-stall-fails-batches.md)
 - 901: [A few lookups with short deadlines made an idle host seem overloaded](901-hasty-lookups-hold-back-others.md)
 - 902: [A writer that shared hot rows with another hardly cleared its backlog](902-overtaken-lane-shrinks-its-window.md)

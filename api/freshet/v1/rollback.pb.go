@@ -320,7 +320,9 @@ type PlanRollbackResponse struct {
 	// By the table's full name.
 	Tables map[string]*RollbackCounts `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// For each region, how long its link takes to carry those rows uncoded. Most are coded, and take less.
-	Regions       map[string]*durationpb.Duration `protobuf:"bytes,4,rep,name=regions,proto3" json:"regions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Regions map[string]*durationpb.Duration `protobuf:"bytes,4,rep,name=regions,proto3" json:"regions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// If BeginRollback would refuse this rollback without force, its reason.
+	NeedsForce    string `protobuf:"bytes,5,opt,name=needs_force,json=needsForce,proto3" json:"needs_force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +383,13 @@ func (x *PlanRollbackResponse) GetRegions() map[string]*durationpb.Duration {
 		return x.Regions
 	}
 	return nil
+}
+
+func (x *PlanRollbackResponse) GetNeedsForce() string {
+	if x != nil {
+		return x.NeedsForce
+	}
+	return ""
 }
 
 type RollbackCounts struct {
@@ -1175,7 +1184,7 @@ type RollBackGroupResponse struct {
 	WritersStopped bool            `protobuf:"varint,5,opt,name=writers_stopped,json=writersStopped,proto3" json:"writers_stopped,omitempty"`
 	// After STEP_CHECK and STEP_COUNT, a version that the group has taken just now.
 	Version uint64 `protobuf:"fixed64,6,opt,name=version,proto3" json:"version,omitempty"`
-	// After STEP_CHECK: the release had rows in this group at the restore point.
+	// After STEP_CHECK and STEP_COUNT: the release had rows in this group at the restore point.
 	HadRows       bool `protobuf:"varint,7,opt,name=had_rows,json=hadRows,proto3" json:"had_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1275,12 +1284,14 @@ const file_freshet_v1_rollback_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\v2\x18.freshet.v1.RestorePointR\x02to\x12\x1b\n" +
 	"\tonly_time\x18\x03 \x01(\bR\bonlyTime\x12$\n" +
 	"\x0etrust_one_copy\x18\x04 \x01(\bR\ftrustOneCopy\x12\"\n" +
-	"\ftrust_clocks\x18\x82\x01 \x01(\bR\vtrustClocks\"\x99\x03\n" +
+	"\ftrust_clocks\x18\x82\x01 \x01(\bR\vtrustClocks\"\xba\x03\n" +
 	"\x14PlanRollbackResponse\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12D\n" +
 	"\x06tables\x18\x03 \x03(\v2,.freshet.v1.PlanRollbackResponse.TablesEntryR\x06tables\x12G\n" +
-	"\aregions\x18\x04 \x03(\v2-.freshet.v1.PlanRollbackResponse.RegionsEntryR\aregions\x1aU\n" +
+	"\aregions\x18\x04 \x03(\v2-.freshet.v1.PlanRollbackResponse.RegionsEntryR\aregions\x12\x1f\n" +
+	"\vneeds_force\x18\x05 \x01(\tR\n" +
+	"needsForce\x1aU\n" +
 	"\vTablesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.freshet.v1.RollbackCountsR\x05value:\x028\x01\x1aU\n" +

@@ -83,10 +83,10 @@ func (s *rollbackService) examineHistory(ctx context.Context, view ledger.View, 
 		return err
 	}
 	source := s.source(ctx, number, pinOf(request), request.TrustOneCopy)
+	if response.HadRows, err = view.HadRows(source, query); err != nil {
+		return err
+	}
 	if request.Step == freshetv1.RollBackGroupRequest_STEP_CHECK {
-		if response.HadRows, err = view.HadRows(source, query); err != nil {
-			return err
-		}
 		query.Tables = nil
 	}
 	counts, err := view.Count(source, query)

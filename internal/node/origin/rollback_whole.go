@@ -38,7 +38,7 @@ func (s *rollbackService) checkSameOptions(release string, to time.Time) error {
 	return nil
 }
 
-// checkNotCutBack refuses a rollback whose deletes are likely those of rows that filled the release. checked has the groups' answers to STEP_CHECK.
+// checkNotCutBack refuses a rollback whose deletes are likely those of rows that filled the release. checked has the groups' answers to STEP_CHECK or STEP_COUNT.
 func (s *rollbackService) checkNotCutBack(ctx context.Context, r ledger.Rollback, checked []*freshetv1.RollBackGroupResponse) error {
 	known, to := s.origin.replica.Catalog(), time.Unix(r.To, 0)
 	if hadRows := slices.ContainsFunc(checked, (*freshetv1.RollBackGroupResponse).GetHadRows); !hadRows && known.IsLive(r.Release) {
@@ -80,7 +80,7 @@ func (s *rollbackService) checkNoDeletes(ctx context.Context, r ledger.Rollback,
 		switch deleted := counts[known.Tables[name]].Deleted; {
 		case deleted == 0:
 		case known.ReceiptOf(known.Tables[name]).Issued:
-			return refusal("table %s was still being filled at %s, and lacked %d rows: choose a later time, or add --force to delete them", name, to, deleted)
+			return refusal("table %s lacked %d rows at %s, and nothing shows whether it was still being filled then: choose a later time, or add --force to delete them", name, deleted, to)
 		default:
 			return refusal("table %s lacked %d rows at %s, and has no receipt to show whether it was still being filled: choose a later time, or add --force to delete them. "+
 				"Once plain publishes have filled a table, `freshet release complete %s` says so for the times to come", name, deleted, to, r.Release)
