@@ -75,20 +75,18 @@ func TestGoingBackToBetweenTwoCompletionsDeletesNothingUnasked(t *testing.T) {
 
 func TestADryRunSaysWhenTheRollbackNeedsForce(t *testing.T) {
 	c := startForRankersWithHistory(t)
-	empty := c.awaitRestorePoint()
 	c.mustCommand("import", c.checkpointOf(1, 100, 4))
-	whole := c.awaitRestorePoint()
-	c.mustCommand("import", c.checkpointOf(2, 200, 4))
+	beforeV2 := c.awaitRestorePoint()
+	c.fillRelease("v2", 2)
 
-	const warning = "Without --force, the rollback would be refused"
-	if plan := c.mustCommand("rollback", "--to", empty, "--dry-run"); !strings.Contains(plan, warning) || !strings.Contains(plan, "had no rows") {
-		t.Errorf("the dry run to a time with no rows does not say why it needs --force:\n%s", plan)
+	const warning, reason = "Without --force, the rollback would be refused", "still being filled"
+	if plan := c.mustCommand("rollback", "--release", "v2", "--to", beforeV2, "--dry-run"); !strings.Contains(plan, warning) || !strings.Contains(plan, reason) {
+		t.Errorf("the dry run to a time before the release was filled does not say why it needs --force:\n%s", plan)
 	}
-	c.refusedRollback("had no rows", "--to", empty)
-	if plan := c.mustCommand("rollback", "--to", whole, "--dry-run"); strings.Contains(plan, warning) {
-		t.Errorf("the dry run to a time when the tables were complete asks for --force:\n%s", plan)
+	c.refusedRollback(reason, "--release", "v2", "--to", beforeV2)
+	if plan := c.mustCommand("rollback", "--release", "base", "--to", beforeV2, "--dry-run"); strings.Contains(plan, warning) {
+		t.Errorf("the dry run to a time when the release was complete asks for --force:\n%s", plan)
 	}
-	c.mustCommand("rollback", "--to", whole)
 }
 
 func TestARegionIsReadyForARolledBackReleaseOnlyWithTheRestoredRows(t *testing.T) {
