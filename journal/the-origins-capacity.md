@@ -35,4 +35,4 @@ Status warns from 90% of a group's share. `freshet plan --write` gives the capac
 
 - The capacity counts values, and not the 40 bytes or so that each row takes beside them. So it protects less where rows are very narrow.
 - One table or model can use up all of it.
-- The audit has no scenario with a capacity, so it has not been tried among faults. Throughput at the limit was not measured.
+- The audit has no scenario with a capacity, though it [has been tried among faults](tries-against-the-origins-capacity.md). Throughput at the limit was not measured.
