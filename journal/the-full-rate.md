@@ -26,3 +26,33 @@ That is 82 machines and 449 cores.
 - The scenarios now expect all that a step must show. They lacked the limit on a publish's stall, a wide shard, and the cut.
 - The rehearsal plays the cut too.
 - The model is 8 GB at speed 50, and was 10 GB at 40. The rate is the same. With half as many origin nodes, the larger model and its log would not fit on their disks.
+
+Before it, `crowd`, `slow-origin` and `bench/shard faults` had passed on one machine, the last in one run. Both rehearsals were played, though on cores that other work was starving, so they tried the steps and not the figures.
+
+## Run 1: failed, in the regions and at the origin
+
+The program was `b792c92d`. The machines were virtual, with AMD EPYC cores that have AVX2 and no AVX-512, and none was left out. Their network is a tunnel that takes their own cores, so packets between sites had 9,000 bytes.
+The run took 86 core-hours. **No row was lost or wrong** in 61.6 million that were checked, and the fullest window was 0.96 of the budget.
+
+| | before the faults | whole run | limit |
+|---|---|---|---|
+| rows a second acknowledged | 3.08 million, all that were offered | 96% | 98% |
+| publish p99 | **4.6 s** | 4.7 s | 250 ms |
+| mean staleness in the worst region | **5.2 s** | | 0.3 s |
+| `total_error` | 3.9e-4 | | |
+| longest stall of a publish | | **10 s**, at which 127 gave up | 3 s |
+| other nodes that dropped out | | **21** | 0 |
+| µs a row: origin; relay; host; lab | 23.6; 2.9; 1.0; 8.6 | | |
+
+The worst origin machine lost 49% of its time to its host, the worst relay 39% and the worst plain host 55%. Five of the 24 origin machines lost a quarter or more.
+
+**The regions collapsed as they used to.** A healthy relay took 1.9 of its 4 cores, and its machine was three quarters busy. In the first 15 s, `auto` was on its finest grid and groups were changing leaders, and most relays fell behind their sibling once.
+The sibling's log was full after 140,000 rows of a partition of 217,000, so the feed left it for a backlog. Keeping bases and coding blocks again then took a third more CPU than forwarding, and the receiver had the dearer code to decode.
+Such feeds never came back. The relays also kept one core for lookups while they were behind, which is the idle quarter that the earlier runs could not explain.
+
+`bench/shard` had not shown this, because its relays may use any of 32 cores. We had expected the log to have ended this collapse, and were wrong: it had ended it for hosts whose relay has cores to spare.
+
+**The origin kept its rate, but not its latency.** While no group moved, the median publish took 60 ms, and the p99 of five seconds was 170 to 700. Slow nodes went from sick to a trial, to their whole load, and to sick again within half a minute.
+One such turn, in which two nodes also stepped down without handing over, held publishes for 5 s. After the loss of power the latency did not settle again.
+
+The origin's cost of a row is twice that of `crowd`, and half of it is the kernel's. It was 31 µs on twice as many machines before.
