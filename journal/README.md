@@ -50,6 +50,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A ranker scores as its trainer does, or something raises](scoring-as-the-trainer.md)
 - [A call that reads a replaced weight raises](replaced-weights.md)
 - [A call is traced from where it takes a weight](tracing-from-a-taking.md) (replaced)
+- [The Go reader as a C library](a-c-library.md)
 - [A cache outside the model is judged where it is read](caches-outside-the-model.md)
 - [Tries at breaking the mirror, the import and the ranker](tries-against-the-adapters.md)
 - [Relays and hosts keep checkpoints, and no log](relay-and-host-disks.md)
@@ -143,6 +144,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Epochs](epochs.md)
 - [Testing the epochs, queues and readers' limits](testing-the-queues-and-epochs.md)
 - [An overloaded origin takes rows last](taking-rows-last.md)
+- [An origin that does not collapse](an-origin-that-does-not-collapse.md)
+- [Slow machines among many](slow-machines-among-many.md)
 - [A thousand tables, and a relay's restart](many-tables-and-quick-restarts.md)
 - [What the origin holds beside its rows](the-origins-memory.md)
 - [What an idle host costs](two-thousand-hosts.md)
@@ -150,6 +153,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Other designs for a row's CPU](other-designs-for-a-rows-cpu.md)
 - [A smaller backlog, and plain queues](a-smaller-backlog.md)
 - [One pass at the origin](one-pass-at-the-origin.md)
+- [Every microsecond at the origin](every-microsecond-at-the-origin.md)
 - [Packed entries](packed-entries.md)
 - [Coding a block once for all regions](shared-blocks.md)
 - [Getting back onto shared blocks](getting-back-onto-shared-blocks.md)
@@ -204,6 +208,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The cost of a row and of a mirrored step, old beside new](runs-of-cost.md)
 - [Images, and fills that resume](images-and-fills-that-resume.md)
 - [A fill's tail, and where a shard's recoveries spent their time](a-fills-tail.md)
+- [Getting back to the log on four cores](back-to-the-log.md)
 - [Surveying a table in the order of its memory](surveying-by-slot.md)
 - [A benchmark in the shape of one shard](the-shard-benchmark.md), with the figures that later work is measured against
 - [The same TLS and shards for Redis and Valkey](a-fair-peer.md)
