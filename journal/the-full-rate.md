@@ -56,3 +56,13 @@ Such feeds never came back. The relays also kept one core for lookups while they
 One such turn, in which two nodes also stepped down without handing over, held publishes for 5 s. After the loss of power the latency did not settle again.
 
 The origin's cost of a row is twice that of `crowd`, and half of it is the kernel's. It was 31 µs on twice as many machines before.
+
+## The second question
+
+This too was written before any machine was borrowed for it.
+
+The relays' collapse was reproduced on one machine, with relays held to four cores, and mended. The origin's spikes were traced in the records to a throttle that held back a node which had just gained groups. That was mended with tests, but not reproduced.
+**Does the step now pass?** The workload, the seed, the faults and the limits stay. Two things follow from run 1's measurements:
+
+- Relays get 5 cores and origin nodes 7, since a healthy relay's machine was 75% busy and an origin node's 58%. That is 447 cores.
+- There are 96 groups, and were 144. A third of the origin's CPU went by the part, and a part had 7 rows.

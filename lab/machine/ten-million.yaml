@@ -6,8 +6,8 @@ speed: 66
 precision: auto
 rtt: 80ms
 origins: 60
-groups: 360
-partitions: 360
+groups: 240
+partitions: 240
 shards: 10
 wide_shard: 4
 bound: 60s real

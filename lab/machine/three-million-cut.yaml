@@ -5,8 +5,8 @@ speed: 50
 precision: auto
 rtt: 80ms
 origins: 24
-groups: 144
-partitions: 144
+groups: 96
+partitions: 96
 shards: 4
 wide_shard: 4
 bound: 60s real
