@@ -121,7 +121,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 133: [`verify` may never end](133-verify-never-ends.md)
 - 134: [A group can wait again after a good `resume`](134-waits-again-after-a-resume.md) (fixed in part)
 - 135: [Many trainers that open together, or many publishes that time out, can stall the origin](135-many-openings.md) (fixed in part)
-- 840: [An overloaded origin that shares several cores with other processes still lets its feeds fall behind](840-overload-on-shared-cores.md) (open)
+- 840: [An overloaded origin that shares several cores with other processes still lets its feeds fall behind](840-overload-on-shared-cores.md) (fixed in part)
 - 136: [`drain` stranded a shard whose relays did not know the new nodes](136-drain-strands-a-shard.md)
 - 137: [A group on two voters raised no warning](137-two-voters-no-warning.md)
 - 138: [After a crash, the log grew to 3.5 times the checkpoints](138-log-grows-after-a-crash.md)
@@ -487,9 +487,12 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 911: [A node did not sync the history of a group that it had left](911-history-of-a-group-that-was-left.md)
 - 912: [A host served past the bound after a freeze, though NTP had set the clocks right](912-clocks-set-right-after-a-freeze.md)
 - 913: [Python's `NotReadyError` named only one of the partitions that a host refused](913-python-names-one-refused-partition.md)
+- 1000: [A retry at capacity reported refused rows as published](1000-refused-rows-reported-as-published.md)
+- 1010: [A fill's tail left a change to the backlog, which promised it too soon](1010-tail-leaves-a-change-to-the-backlog.md)
 - 900: [One stall failed batches that had half of their time left](900-one-stall-fails-batches.md)
 - 901: [A few lookups with short deadlines made an idle host seem overloaded](901-hasty-lookups-hold-back-others.md)
 - 902: [A writer that shared hot rows with another hardly cleared its backlog](902-overtaken-lane-shrinks-its-window.md)
+- 930: [A host's lookups are slow while it replays the log](930-slow-lookups-during-a-replay.md) (open)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
