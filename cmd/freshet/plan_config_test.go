@@ -25,7 +25,7 @@ func TestPlanWritesAConfigurationThatFitsTheModel(t *testing.T) {
 		"--size 1GB --churn 6% --regions 1":                                           {6, 24, 3, 2, 1, 4},
 		"--size 1GB --churn 6% --format int8 --links 4":                               {6, 24, 3, 2, 10, 4},
 		"--size 100GB --churn 1%":                                                     {72, 72, 3, 2, 4, 324},
-		"--size 3TB --churn 6% --skew 1.05 --head 0.005% --drift 6% --precision auto": {480, 480, 38, 120, 4, 4099},
+		"--size 3TB --churn 6% --skew 1.05 --head 0.005% --drift 6% --precision auto": {480, 480, 28, 60, 4, 3800},
 	} {
 		file := filepath.Join(t.TempDir(), "freshet.yaml")
 		if err := runPlan(t, file, arguments); err != nil {

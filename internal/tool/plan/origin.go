@@ -6,7 +6,7 @@ import "math"
 const (
 	measuredRowBytes, measuredRegions = 256, 4
 	// These are the CPU seconds of all three copies, for each row published.
-	roundedRowSeconds, exactRowSeconds = 31e-6, 40e-6
+	roundedRowSeconds, exactRowSeconds = 15e-6, 22e-6
 	furtherRegionSeconds               = 4.5e-6
 	// coreUse leaves room for a machine that is slower than the rest, and for the groups of one that has died.
 	coreUse = 0.6

@@ -5,7 +5,7 @@ import "math"
 // These are the most that have been measured to work. docs/sizing.md has the runs.
 const (
 	groupRowsPerSecond, groupBytes = 50_000, 7e9
-	shardRowsPerSecond, shardBytes = 385_000, 125e9
+	shardRowsPerSecond, shardBytes = 770_000, 125e9
 	// Every batch is split over all groups, so room to grow is bought only up to cheapGroups.
 	growth, cheapGroups = 4, 96
 	mostPartitions      = 4080
