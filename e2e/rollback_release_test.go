@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,6 +71,22 @@ func TestGoingBackToBetweenTwoCompletionsDeletesNothingUnasked(t *testing.T) {
 		t.Errorf("the origin has %d rows of %d", rows, whole)
 	}
 	c.mustCommand("rollback", "--to", between, "--force")
+}
+
+func TestADryRunSaysWhenTheRollbackNeedsForce(t *testing.T) {
+	c := startForRankersWithHistory(t)
+	c.mustCommand("import", c.checkpointOf(1, 100, 4))
+	beforeV2 := c.awaitRestorePoint()
+	c.fillRelease("v2", 2)
+
+	const warning, reason = "Without --force, the rollback would be refused", "still being filled"
+	if plan := c.mustCommand("rollback", "--release", "v2", "--to", beforeV2, "--dry-run"); !strings.Contains(plan, warning) || !strings.Contains(plan, reason) {
+		t.Errorf("the dry run to a time before the release was filled does not say why it needs --force:\n%s", plan)
+	}
+	c.refusedRollback(reason, "--release", "v2", "--to", beforeV2)
+	if plan := c.mustCommand("rollback", "--release", "base", "--to", beforeV2, "--dry-run"); strings.Contains(plan, warning) {
+		t.Errorf("the dry run to a time when the release was complete asks for --force:\n%s", plan)
+	}
 }
 
 func TestARegionIsReadyForARolledBackReleaseOnlyWithTheRestoredRows(t *testing.T) {

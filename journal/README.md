@@ -249,12 +249,15 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against the last fixes](tries-against-the-last-fixes.md)
 - [Tries against the relays' log](tries-against-the-relays-log.md)
 - [Tries against the memory stop](tries-against-the-memory-stop.md)
+- [Tries against the origin's capacity, packed entries and moved rows](tries-against-the-origins-capacity.md)
 - [Second tries against rankers and releases](second-tries-against-rankers-and-releases.md)
 - [A new user's first hour with rollbacks, models, checkpoints and the chart](a-new-users-first-hour.md)
 - [Features meet in the audit, one step at a time](features-meet-in-the-audit.md)
 - [Tests that were replaced](tests-that-were-replaced.md)
 - [A check of the checkers and tests that changed with receipts and resumes](a-check-of-changed-checkers.md)
 - [A check of the arguments about freezes, imports and checkpoints, and of the tests beside them](a-check-of-the-last-arguments.md)
+- [Tries at breaking the C library, the names of runs and the rule for numbers](tries-against-the-clients-again.md)
 - [The region's simulations on many seeds](many-seeds.md)
+- [A stranger follows the manual, and upgrades a cluster](a-stranger-follows-the-manual.md)
 
 [bugs/](bugs/README.md) has the bugs against the promises, one file each.
