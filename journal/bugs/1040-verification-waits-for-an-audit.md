@@ -1,6 +1,6 @@
 # A returning relay's verification waits for an audit
 
-**Open.** No answer is wrong, and no test in CI shows it. The wait is shown in the simulation. That it is what happened on separate machines is inferred, since no log line tells of an audit or a verification.
+**Open.** No answer is wrong, and no test in CI shows it. The wait is shown in the simulation and with real processes. That it is what happened on separate machines is inferred, since no log line tells of an audit or a verification.
 
 **How it showed.** In [`three-million.yaml`](../../lab/machine/three-million.yaml) on `042093c9`, a relay with 24 partitions of 325,000 rows lost power. Its sibling filled it, four partitions at a time, and its shard went on answering.
 
@@ -32,9 +32,17 @@ Without writes there is no rest, so it also ends soon after they do. A host that
 | the simulation, 12,000 rows a partition: seconds until the relay is restored | 0.76 | 2.04 |
 | the same with 40,000 rows | 1.0 | 6.1 |
 
-We also changed a copy of `bench/shard` to ask for audits again and again while a relay returned, with real processes and 325,000 rows a partition. **That did not show the wait,** in two runs.
-In the one that we traced, all 12 sessions had an audit waiting, but the verification began before it. The last four verifications took 3.3 s each, which bears out the 40 ms.
+We also changed a copy of `bench/shard` to have 16 partitions of 325,000 rows, one host and 250,000 rows a second, and to ask for one audit once the returning relay had loaded its disk. Each line is one traced run, and neither had a wrong row.
+
+| | sessions whose audit had begun first | their wait, s | the relay's return, s |
+|---|---|---|---|
+| as it is | the last 4 of 16 | 46 to 47 | 59.4 |
+| with the proposed fix | 2 of the last 4 | under 0.01 | 11.5 |
+
+So the wait ends by itself under load. On separate machines it probably ended at about the same time as the writes by chance.
+
+Two earlier runs asked for audits again and again, and did not show the wait. In the one that we traced, every verification began ahead of the waiting audit. A session cannot join a [joint audit](../../internal/feeding/feed/joint_audit.go) that is running for the hosts, which is probably what spared those, and the earlier partitions above.
 
 **Wrong guesses.** We first suspected that a relay which imports while it is filled never gets its proof of freshness. The one line that pointed there was about partition 2, which was ready within 5 s.
 
-**Proposed fix.** A verification compares every value, so a running audit should give way to it: ask no more, wait for the answers that are under way, and begin again afterwards. With those six lines in `continueAudit`, the first case above takes 0.76 s.
+**Proposed fix.** A verification compares every value, so a running audit should give way to it: ask no more, wait for the answers that are under way, and begin again afterwards. With those six lines in `continueAudit`, the first simulated case takes 0.76 s. They are not in the main line yet.

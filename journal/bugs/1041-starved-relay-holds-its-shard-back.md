@@ -8,7 +8,7 @@ All 12 nodes were ready 28 s after the cut had ended. Then the three nodes of on
 | seconds after the cut's end | |
 |---|---|
 | 39 to 60 | The sessions from relay 2 to its sibling and to the host go over to raw rows, nearly all because "the log was full". Those from relay 1 to relay 2 do too, most because the receiver lagged. |
-| 59 to 118 | Relay 1 refuses. Its frontier of one partition, which relay 2 imports, stands still at about the cut's end. |
+| 59 to 118 | Relay 1 refuses. For at least the first 12 s, its frontier of one partition that relay 2 imports stands still at about the cut's end. |
 | 77 to 83 | Relay 2 refuses. |
 | 79 to 115 | The host refuses. |
 | 61 to 118 | Relay 2's sessions catch up one after another, about one in 5 s on each connection. |
@@ -29,6 +29,6 @@ No proof of freshness was missing: the rows were really late. Three things in Fr
 
 1. **Sending starves before the intake does.** By status the region's frontier was at most 21 s old, while the host's was 89 s old. This is [what four-core relays showed](../back-to-the-log.md#what-is-next).
 2. **Sessions return one at a time.** A connection [favours](../../internal/feeding/mux/catchup.go) one session, whichever is the first to say that it is behind, and each of the others gets a 32nd as many turns. Twelve partitions took a minute, which is the bound.
-3. **The import stayed with the starved relay,** though its sibling was nearly half idle. Status never called it sick. The logs show the sibling importing only three of its 12 partitions, and then the two relays ended each other's sessions with the origin over and over ("beginning a feed again, since another sender has changed rows").
+3. **The import stayed with the starved relay,** though its sibling was nearly half idle. Status never called it sick. The logs have signs of a move for only three of its 12 partitions. For two of those, the relays' sessions with the origin were ended over and over ("beginning a feed again, since another sender has changed rows").
 
 **What is next.** Let forwarding go ahead of the intake, since a row that waits at the origin merges there for free. Find out why a relay with two thirds of its time stolen was not judged sick. Neither has been tried.
