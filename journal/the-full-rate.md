@@ -66,3 +66,60 @@ The relays' collapse was reproduced on one machine, with relays held to four cor
 
 - Relays get 5 cores and origin nodes 7, since a healthy relay's machine was 75% busy and an origin node's 58%. That is 447 cores.
 - There are 96 groups, and were 144. A third of the origin's CPU went by the part, and a part had 7 rows.
+
+## Runs 2 to 4: no collapse, and no pass
+
+The program was `042093c9`, and the three runs had the same 83 machines. These had AVX-512, which run 1's lacked, so **the runs do not show what the code gained and what the machines did.** Together they took 209 core-hours.
+No row was lost or wrong in any of them, in 68, 83 and 69 million that were checked. The fullest windows were 0.91, 0.98 and 0.98 of the budget. Each run acknowledged at least 99.8% of the 3.08 million rows a second that were offered.
+
+| | 2: loss of power | 3: a cut | 4: loss of power, exact | limit |
+|---|---|---|---|---|
+| publish p99, ms: before the faults; whole run | **1,495**; 804 | **278**; 362 | **377**; 659 | 250 before |
+| mean staleness in the worst region, s: the same | 0.23; 0.14 | **0.56**; 10.4 with the refusals | 0.83; 0.80 | 0.3 before, with `auto` |
+| `total_error` ×1e-6: the same | 29; 25 | 31; 168 | 115; 108 | |
+| longest stall of a publish, s | **5.9** | 2.95 | 1.6 | 3 |
+| other nodes that dropped out | 0 | 0 | 0 | 0 |
+| rows that a lookup could not get | 0 | only in the cut and after it | 0 | 0 |
+| µs a row: origin; relay; host; lab | 14.5; 2.0; 0.61; 6.8 | 14.4; 2.1; 0.61; 6.7 | 21.8; 1.4; 0.55; 6.7 | |
+| most time stolen: origin; relay; trainers | 45%; 38%; 39% | 30%; 38%; 11% | 21%; 36%; 17% | |
+| the cut region is ready for good after, s | | **119**, when the writes ended | | while they go on |
+| rise of the other regions' mean, s | | 0.002 | | 0.1 |
+
+The lab also called run 2 void, since one machine was 86% busy. We count it as failed.
+
+**Run 2's two misses were mostly one trainer's machine.** It lost 37% of its time to its host, and had a p99 of 3 s and the stall of 5.9 s, a minute before the faults. On the other seven the p99 was 270 to 299 ms, which still misses, and the loss of power stalled them for 1.5 s.
+The step allows no machine to be left out, so those are explanations and not the result.
+
+**The p99 is that of the slowest of 24 nodes.** The median publish took 26 to 44 ms on those machines. A batch has rows for every group, so it waits for whichever machine is being robbed at that moment.
+Nodes shed groups within a second or two, but they take all of them back 13 s after a quiet trial, and several did so more than once in the run. A verdict that is remembered for longer is the first thing to try.
+
+**Nodes that have fallen behind still come back too slowly.** In runs 2 and 4 the relay that lost power was not ready while the writes lasted. In run 2 its sibling had filled all 24 of its partitions 27 s after its start, and it was ready 45 s later, when the writes ended.
+In run 3 the whole region was ready 27 s after the cut ended. Then three of its nodes dropped out again, and two stayed out nearly until the writes ended. Before that run's cut, some rows were already 28 s late on a node.
+
+**The first seconds are rough.** In run 3 the p99 of the first 20 s was 4 to 7 s. The warm-up hides that, but a real trainer that starts at its full rate would see it.
+
+## What is next
+
+Ten million was not tried, because a step begins only when the one before has passed. `ten-million.yaml` has been given the shape that run 1 suggested, and has not been run in it. `twenty-three-million.yaml` still has the old shape, without 1,024 trainers or 24 shards.
+
+1. End the slow return of a relay, on one machine with relays held to a few cores.
+2. Keep groups from a machine that has been slow again and again.
+3. Play the first step again.
+
+At these costs, in machines that are as busy as run 2's:
+
+| | origin | relays and hosts | trainers | cores |
+|---|---|---|---|---|
+| 3 million, four regions | 168 | 223 | 56 | 447 |
+| 10 million, four regions, ten shards | 550 | 640 | 180 | 1,370 |
+| 23 million, two regions, 24 shards | 1,250 | 720 | 420 | 2,390 |
+
+Both later steps are over their limits, of 1,200 and 2,048 cores. The origin's process takes only 1.9 of a machine's 7 cores, and the tunnel and the room for slow machines take the rest.
+Trainers that publish once a second, as Larkfeed's do, would make larger parts than these, which publish 50 times a second. That should save the origin about a quarter.
+
+## Notes for whoever plays it again
+
+- The start was written 45 s ahead, and reached 83 machines within a few seconds. Faults were timed on the machines' own clocks, from the start file, and came within 2 s of their time.
+- A model of 8 GB was loaded in 90 to 130 s. The last checks took about 50 s.
+- The slices' results are the largest records, at about 1 MB each when compressed.
+- Origin nodes with disks of 8 GB warned that they could not keep all of their history.
