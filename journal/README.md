@@ -53,6 +53,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The Go reader as a C library](a-c-library.md)
 - [A cache outside the model is judged where it is read](caches-outside-the-model.md)
 - [Tries at breaking the mirror, the import and the ranker](tries-against-the-adapters.md)
+- [Tries at breaking fills, tails and positions](tries-against-relays-and-hosts.md)
 - [Relays and hosts keep checkpoints, and no log](relay-and-host-disks.md)
 - [Relays log coded blocks, and plain hosts write nothing](a-tenth-of-the-disk-writes.md)
 - [Rows live in slabs, behind an index in key order](storage.md)
