@@ -95,6 +95,7 @@ Nodes shed groups within a second or two, but they take all of them back 13 s af
 
 **Nodes that have fallen behind still come back too slowly.** In runs 2 and 4 the relay that lost power was not ready while the writes lasted. In run 2 its sibling had filled all 24 of its partitions 27 s after its start, and it was ready 45 s later, when the writes ended.
 In run 3 the whole region was ready 27 s after the cut ended. Then three of its nodes dropped out again, and two stayed out nearly until the writes ended. Before that run's cut, some rows were already 28 s late on a node.
+We first took both for a shortage of CPU. The first is most likely [a verification that waits for an audit](bugs/1040-verification-waits-for-an-audit.md), on machines that were half idle. The second was [a relay that lost two thirds of its time](bugs/1041-starved-relay-holds-its-shard-back.md), and kept its imports.
 
 **The first seconds are rough.** In run 3 the p99 of the first 20 s was 4 to 7 s. The warm-up hides that, but a real trainer that starts at its full rate would see it.
 
@@ -102,7 +103,7 @@ In run 3 the whole region was ready 27 s after the cut ended. Then three of its 
 
 Ten million was not tried, because a step begins only when the one before has passed. `ten-million.yaml` has been given the shape that run 1 suggested, and has not been run in it. `twenty-three-million.yaml` still has the old shape, without 1,024 trainers or 24 shards.
 
-1. End the slow return of a relay, on one machine with relays held to a few cores.
+1. Fix those two bugs, on one machine.
 2. Keep groups from a machine that has been slow again and again.
 3. Play the first step again.
 
