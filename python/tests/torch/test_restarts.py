@@ -1,5 +1,6 @@
 """A trainer that restarts without its checkpoint must not replace the live model. One that has an older one may."""
 
+import contextlib
 import copy
 import io
 
@@ -71,8 +72,9 @@ class Trainer(nn.Module):
 
     def expect_refusal(self, reason=REFUSAL, **options):
         before = self.at_the_origin()
-        with pytest.raises(ValueError, match=reason):
-            freshet.torch.attach(self.publisher, self.optimizer, self.modules_by_table, **options)
+        # A mirror that was accepted must be closed: while one is open, later tests' modules would draw no run's id.
+        with contextlib.ExitStack() as opened, pytest.raises(ValueError, match=reason):
+            opened.enter_context(freshet.torch.attach(self.publisher, self.optimizer, self.modules_by_table, **options))
         assert self.at_the_origin() == before
 
 
