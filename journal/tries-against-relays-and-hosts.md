@@ -49,3 +49,17 @@ That `storm` is not explained. The links used 95% of their budgets, and the back
 - `held_test` asks the same of the new comparison, and also that another sum is no match. `survivor_has_more` has the same rows, and two more blocks are sent and skipped.
 - `TestAHostThatCannotDecodeALongTailComparesNextTime` no longer expects the session to end, since it now goes on by design. It still requires a comparison next time, and every row.
 - `bench/shard` has gained two figures. Its workloads, limits and checks are those of b66370e3. The new p99 counts only lookups that were answered by nodes with no fault.
+
+## Afterwards, on cores with room
+
+These used the product of `54767bc2`, and ran side by side on cores of their own.
+
+| run | outcome |
+|---|---|
+| `storm --size 128MB --speed 12 --seed 9871` | Passed, with 116 million rows checked. Europe was ready after 1,035 model seconds, and `others_rise` was 0.01. |
+| the same with `dbe9fe4c` | Passed, with 1,034 and 0.01. So the failure at 16 MB does not show at this size. It was not played again at its own. |
+| `chaos --size 32MB --seed 9872` | Passed, with 37 million rows checked and no violation. 1,130 publishes failed, the first of them while a cold start waited for relays. |
+| the first 57 of the 327 mutants | All were caught. The run was then stopped for lack of time. |
+
+The three lines that bug 1011 changed in the lab were read by a model that had not written them. They name the release that the lab trains, and change no limit.
+`starvation` was not run, and the lab's `tangle` only once, earlier.
