@@ -93,12 +93,24 @@ type dispatcher struct {
 	allowances []allowance
 	// core is what the reader has taken for the present frame.
 	core background.Core
+	// imports is nil unless the present frame brings rows from another site.
+	imports *importCores
+}
+
+// Dispatch implements [replica.Dispatcher].
+func (d *dispatcher) Dispatch(id partition.CopyID, handle func(*coding.Decoder)) {
+	imports := d.imports
+	if imports == nil {
+		d.workers.Dispatch(id, handle)
+		return
+	}
+	d.workers.Dispatch(id, func(decoder *coding.Decoder) { imports.run(func() { handle(decoder) }) })
 }
 
 // DispatchRequest implements [replica.Dispatcher].
 func (d *dispatcher) DispatchRequest(id partition.CopyID, mayDrop bool, handle func(*coding.Decoder)) {
 	d.core.Release() // other connections must not wait for it through a rest
-	d.Dispatch(id, func(decoder *coding.Decoder) {
+	d.workers.Dispatch(id, func(decoder *coding.Decoder) {
 		d.allowances[id.Partition].spend(d.ctx, mayDrop, func() { handle(decoder) })
 	})
 }

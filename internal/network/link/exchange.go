@@ -93,6 +93,7 @@ type Exchange struct {
 	// ticks counts those that have ended.
 	ticks    atomic.Uint64
 	throttle *throttle
+	imports  importCores
 	unproven *admission.Pool[*socket]
 	changed  chan struct{} // remotes has changed
 	probing  atomic.Bool

@@ -50,6 +50,8 @@ type session struct {
 	prober prober
 	// hold, if it is not nil, returns what a frame must wait for before it is received, or nil.
 	hold func(frame []byte) <-chan struct{}
+	// imports is nil unless the connection may bring a relay rows from another site.
+	imports *importCores
 }
 
 // serve runs a connection whose hellos have been exchanged, until it fails.
@@ -57,6 +59,9 @@ func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 	s := &session{remote: remote, socket: socket, wake: make(chan struct{}, 1), ended: make(chan struct{})}
 	if socket.permit != nil {
 		s.prober.wanted = probeSwitch{x, remote.Name}
+		if x.hello.Node.Role == replica.Relay {
+			s.imports = &x.imports
+		}
 	}
 	unregister, err := x.register(keyOf(remote), s)
 	if err != nil {
@@ -138,6 +143,9 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 		// But within a region, one that is so busy that it shares out its messages must keep up first.
 		arrived := clock.Now()
 		isLong := len(frame) >= longFrame && remote.Role != replica.Host
+		if dispatcher.imports = nil; isLong {
+			dispatcher.imports = s.imports
+		}
 		mayWait := !rests && !workers.shared
 		if s.socket.permit != nil || isLong && mayWait {
 			dispatcher.core = pacer.TakeCore()
