@@ -99,6 +99,16 @@ We first took both for a shortage of CPU. The first is most likely [a verificati
 
 **The first seconds are rough.** In run 3 the p99 of the first 20 s was 4 to 7 s. The warm-up hides that, but a real trainer that starts at its full rate would see it.
 
+## The third question
+
+This too was written before any machine was borrowed for it.
+
+The steps were to be climbed in order, and the first has not passed. But we have since been asked to find the hard cases first: to run the main job at the largest size that can be had, and to show where its time goes.
+So the next run is no attempt to skip a step. It is a measurement, and its figures will be reported whatever they are.
+
+**What breaks first at 23 million rows a second, and where does the time go?** One machine carries a twentieth of that rate with three origin nodes. It cannot show what grows with 1,024 trainers times 128 nodes, or what the slowest of 300 machines does to the rest.
+Larkfeed's 3 TB and 2,000 hosts cannot be had. The most that can is 2,048 cores, and by the costs below the rate needs all of them for two regions. So that is also the smallest cluster that answers the question.
+
 ## What is next
 
 Ten million was not tried, because a step begins only when the one before has passed. `ten-million.yaml` has been given the shape that run 1 suggested, and has not been run in it. `twenty-three-million.yaml` still has the old shape, without 1,024 trainers or 24 shards.
