@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strconv"
@@ -65,6 +66,24 @@ func (c *Cluster) Importer(ctx context.Context, region string) *Node {
 		}
 	}
 	return importer
+}
+
+// Metrics returns all of a node's metrics, as text. It asks on the node's machine.
+func (c Certs) Metrics(ctx context.Context, machine *network.Machine) (string, error) {
+	config, err := c.scraping()
+	if err != nil {
+		return "", err
+	}
+	response, err := get(ctx, machine, machine, config, "/metrics")
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return "", fmt.Errorf("the node at %s answers %s", machine.Address, response.Status)
+	}
+	text, err := io.ReadAll(response.Body)
+	return string(text), err
 }
 
 // Gauge reads one of a node's metrics that has no labels, as Prometheus would.

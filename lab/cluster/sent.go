@@ -1,10 +1,10 @@
 package cluster
 
 import (
-	"bufio"
 	"context"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/larkfeed/freshet/lab/network"
 )
@@ -19,19 +19,18 @@ var sentRowsLine = regexp.MustCompile(`^freshet_sent_rows_total\{blocks="(\w+)",
 
 // SentRows returns how many rows a machine's node has sent by each route since it started. It asks on that machine.
 func (c Certs) SentRows(ctx context.Context, machine *network.Machine) (map[Route]float64, error) {
-	config, err := c.scraping()
+	metrics, err := c.Metrics(ctx, machine)
 	if err != nil {
 		return nil, err
 	}
-	response, err := get(ctx, machine, machine, config, "/metrics")
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
+	return SentRowsIn(metrics)
+}
+
+// SentRowsIn is [Certs.SentRows] for metrics that have been read already.
+func SentRowsIn(metrics string) (map[Route]float64, error) {
 	sent := map[Route]float64{}
-	lines := bufio.NewScanner(response.Body)
-	for lines.Scan() {
-		fields := sentRowsLine.FindStringSubmatch(lines.Text())
+	for line := range strings.SplitSeq(metrics, "\n") {
+		fields := sentRowsLine.FindStringSubmatch(line)
 		if fields == nil {
 			continue
 		}
@@ -41,5 +40,5 @@ func (c Certs) SentRows(ctx context.Context, machine *network.Machine) (map[Rout
 		}
 		sent[Route{Region: fields[2], Shared: fields[1] == "shared"}] = rows
 	}
-	return sent, lines.Err()
+	return sent, nil
 }

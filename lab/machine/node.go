@@ -18,6 +18,7 @@ import (
 	"github.com/larkfeed/freshet/lab/network"
 	"github.com/larkfeed/freshet/lab/process"
 	"github.com/larkfeed/freshet/lab/scenario"
+	"github.com/larkfeed/freshet/lab/timeline"
 )
 
 const (
@@ -58,6 +59,8 @@ func (n *Node) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.stop()) }()
+	times := n.recordTimeline(ctx)
+	defer times.Close()
 	if n.PaceLoad {
 		n.lowerBudgets()
 	}
@@ -70,6 +73,7 @@ func (n *Node) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	times.Note(timeline.Started, start)
 	sites, addresses := n.linkedSites()
 	uplink, err := network.ShapeUplink(addresses, n.config.Setting.Shaper*n.config.Setting.Budget(), n.MTU)
 	if err != nil {
@@ -204,7 +208,7 @@ func (n *Node) watch(ctx context.Context, uplink network.Uplink, start time.Time
 			n.servers[0].record.add(before.Sub(start), after.Sub(start), offered, dropped)
 		})
 	}()
-	for _, s := range n.servers {
+	for _, s := range n.servers[1:] { // the timeline asks the first
 		if s.Role == scenario.Origin {
 			go s.watchSends(ctx, n.Certs)
 		}
@@ -232,8 +236,26 @@ func (n *Node) watch(ctx context.Context, uplink network.Uplink, start time.Time
 // watchSends keeps sentRows up to date. A node that is slow to answer then delays no page of the record.
 func (s *server) watchSends(ctx context.Context, certs cluster.Certs) {
 	for ticks := time.Tick(usageEvery); ctx.Err() == nil; <-ticks {
-		if sent, err := certs.SentRows(ctx, s.Machine); err == nil {
-			s.sentRows.Store(&sent)
-		}
+		_, _ = s.scrape(ctx, certs) // the last answer stands
 	}
+}
+
+// scrape returns the node's metrics, and keeps an origin node's sentRows.
+func (s *server) scrape(ctx context.Context, certs cluster.Certs) (string, error) {
+	metrics, err := certs.Metrics(ctx, s.Machine)
+	if err != nil || s.Role != scenario.Origin {
+		return metrics, err
+	}
+	sent, err := cluster.SentRowsIn(metrics)
+	if err == nil {
+		s.sentRows.Store(&sent)
+	}
+	return metrics, err
+}
+
+// recordTimeline follows the machine and its first node. Any others show as other processes.
+func (n *Node) recordTimeline(ctx context.Context) *timeline.Recorder {
+	first := n.servers[0]
+	metrics := timeline.Metrics(ctx, func(ctx context.Context) (string, error) { return first.scrape(ctx, n.Certs) })
+	return timeline.Start(n.Out, first.Name, string(first.Role), first.Site, timeline.Process(first.ID), metrics)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/larkfeed/freshet/lab/scenario"
 	"github.com/larkfeed/freshet/lab/stage"
 	"github.com/larkfeed/freshet/lab/tally"
+	"github.com/larkfeed/freshet/lab/timeline"
 	"github.com/larkfeed/freshet/lab/traffic"
 	"github.com/larkfeed/freshet/lab/workload"
 )
@@ -47,6 +48,7 @@ type Drive struct {
 	roster cluster.Roster
 	as     cluster.Roles
 	calls  stage.PublishLog
+	times  *timeline.Recorder
 }
 
 // Run loads the slice, plays it and writes the result. The cluster must be empty of its rows.
@@ -61,6 +63,8 @@ func (d *Drive) Run(ctx context.Context) error {
 		return errors.New("a search and several readers need one machine: use 'freshet-lab run'")
 	}
 	d.roster = roster
+	d.times = timeline.Start(d.Out, fmt.Sprint("slice-", d.Slice.Index), "trainer", scenario.TrainingSite, publishes(&d.calls))
+	defer d.times.Close()
 	collectOften(int64(s.Size) / int64(max(d.Slice.Count, 1)))
 	d.as, err = d.Certs.Roles()
 	if err != nil {
@@ -70,6 +74,7 @@ func (d *Drive) Run(ctx context.Context) error {
 	if err := cluster.Init(ctx, d.origins(), d.as.Operator); err != nil {
 		return err
 	}
+	d.times.Note(timeline.Inited, time.Now())
 	log := slog.With("slice", d.Slice.String())
 	t, err := d.load(ctx, log, s.Setting, laws)
 	if err != nil {
@@ -79,6 +84,7 @@ func (d *Drive) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	d.times.Note(timeline.Started, start)
 	log.Info("running", "start", start)
 	go showProgress(ctx, log, t, s.Setting, start)
 	playing, stopPlaying := context.WithCancel(ctx)
@@ -86,6 +92,7 @@ func (d *Drive) Run(ctx context.Context) error {
 	go func() { usage <- watchUsage(playing, start) }()
 	err = t.Run(playing, start, s.Length())
 	stopPlaying()
+	d.times.Note(timeline.Played, time.Now())
 	if err != nil {
 		return err
 	}
@@ -97,6 +104,7 @@ func (d *Drive) Run(ctx context.Context) error {
 	if err := t.Finish(ctx, origin, stage.ConvergeWithin(s.Setting)); err != nil {
 		return err
 	}
+	d.times.Note(timeline.Done, time.Now())
 	result := t.Result()
 	log.Info("done", "violations", result.ViolationCount())
 	return outcome{
@@ -147,14 +155,17 @@ func (d *Drive) load(ctx context.Context, log *slog.Logger, s scenario.Setting, 
 			return nil, fmt.Errorf("region %s: %w", region, err)
 		}
 	}
+	d.times.Note(timeline.Connected, time.Now())
 	log.Info("publishing the model")
 	if err := t.Load(ctx); err != nil {
 		return nil, err
 	}
+	d.times.Note(timeline.Published, time.Now())
 	log.Info("waiting for the hosts to hold the model")
 	if err := t.AwaitHosts(ctx); err != nil {
 		return nil, err
 	}
+	d.times.Note(timeline.Loaded, time.Now())
 	log.Info("loaded")
 	return t, nil
 }

@@ -54,6 +54,13 @@ func (w watchedClient) PublishWeights(ctx context.Context, b traffic.Batch, roun
 	return versions, err
 }
 
+// After returns the calls that have ended after the first so many. The caller must not change them.
+func (l *PublishLog) After(count int) []Call {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.calls[count:]
+}
+
 // Since returns the calls that began at a moment or later, in the order that they began.
 func (l *PublishLog) Since(moment time.Time) []Call {
 	l.mutex.Lock()
