@@ -50,7 +50,7 @@ type session struct {
 	prober prober
 	// hold, if it is not nil, returns what a frame must wait for before it is received, or nil.
 	hold func(frame []byte) <-chan struct{}
-	// imports is nil unless this node is a relay.
+	// imports is nil unless the connection may bring a relay rows from another site.
 	imports *importCores
 }
 
@@ -59,9 +59,9 @@ func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 	s := &session{remote: remote, socket: socket, wake: make(chan struct{}, 1), ended: make(chan struct{})}
 	if socket.permit != nil {
 		s.prober.wanted = probeSwitch{x, remote.Name}
-	}
-	if x.hello.Node.Role == replica.Relay {
-		s.imports = &x.imports
+		if x.hello.Node.Role == replica.Relay {
+			s.imports = &x.imports
+		}
 	}
 	unregister, err := x.register(keyOf(remote), s)
 	if err != nil {
@@ -137,14 +137,13 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 	dispatcher := &dispatcher{workers: workers, ctx: s.socket.ctx, allowances: allowances}
 	s.peer.SetDispatcher(dispatcher)
 	rests := false // whether the last frame was of a catch-up, which makes way for lookups by resting
-	live, all := saturation{windowBegan: clock.Now()}, saturation{windowBegan: clock.Now()}
-	fromSibling := s.imports != nil && s.socket.permit == nil && remote.Role == replica.Relay
+	live := saturation{windowBegan: clock.Now()}
 	deliver := func(frame []byte) error {
 		// Rows come over several connections, which together could take every core from the lookups.
 		// But within a region, one that is so busy that it shares out its messages must keep up first.
 		arrived := clock.Now()
 		isLong := len(frame) >= longFrame && remote.Role != replica.Host
-		if dispatcher.imports = nil; isLong && s.socket.permit != nil {
+		if dispatcher.imports = nil; isLong {
 			dispatcher.imports = s.imports
 		}
 		mayWait := !rests && !workers.shared
@@ -171,9 +170,6 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 		if !isCatchUp && remote.Role != replica.Host && live.add(arrived, ended) {
 			s.peer.IntakeBehind(ended)
 			pacer.FallsBehind(ended)
-		}
-		if fromSibling && all.add(arrived, ended) {
-			s.imports.makeWay(ended)
 		}
 		rests = isCatchUp && !workers.shared && !pacer.Loaded(ended)
 		if rests {
