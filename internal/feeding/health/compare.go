@@ -10,6 +10,9 @@ import (
 // accusation returns what the relays' reports hold against one.
 func (j *Judge) accusation(now time.Duration, r *record) (Evidence, bool) {
 	for _, witness := range j.siblings(r) {
+		if evidence, found := r.starvedBeside(witness); found {
+			return evidence, true
+		}
 		evidence, found := regionEvidence(r.connection, witness.connection)
 		if found && evenlyCut(r.connection, witness.connection) && j.mayBeTheCause(now, witness, r) {
 			found = false
@@ -83,6 +86,8 @@ func (r *record) slowdown() Slowdown { return r.connection.Report.Process.Slowdo
 func (j *Judge) mustLast(now time.Duration, r *record, evidence Evidence) time.Duration {
 	witness := j.relays[evidence.Witness]
 	switch {
+	case evidence.Cause == Starved:
+		return window // both the theft and the stall have taken seconds to show
 	case evidence.Cause == CutFromRegion && catchingUpOnBusyCores(r, witness) && !r.longCut.Lasts():
 		return j.trialLength()
 	case evidence.Cause == SlowToSend && !witness.connection.Report.SendsWell:
@@ -163,7 +168,7 @@ func (j *Judge) shortfall(now time.Duration, r *record) (Evidence, bool) {
 // hasSymptoms reports whether a relay under a verdict still shows why. One that cannot
 // exchange rows with a sibling that has taken over is stale, whatever the hosts say by now.
 func (j *Judge) hasSymptoms(now time.Duration, r *record) bool {
-	if _, found := j.comesAndGoes(now, r); found || r.failing.Lasts() || r.accused.Lasts() {
+	if _, found := j.comesAndGoes(now, r); found || r.failing.Lasts() || r.accused.Lasts() || j.staysStarved(r) {
 		return true
 	}
 	return slices.ContainsFunc(j.siblings(r), func(sibling *record) bool {
@@ -179,6 +184,8 @@ func (j *Judge) hasSymptoms(now time.Duration, r *record) bool {
 func (j *Judge) compareWithIdleSiblings(now time.Duration, r *record) {
 	suspected := r.failing.Level() > noticeable && !r.state.verdictInForce() && !j.keepsStalledWork(now, r)
 	for _, other := range j.siblings(r) {
+		// Theft is evidence enough, and padding would take the room that the sibling is about to need.
+		suspected := suspected && !r.supply().trails(other.supply(), standInCost)
 		switch comparing := other.comparedWith == r.name; {
 		case comparing && !suspected:
 			other.comparedWith = ""

@@ -43,6 +43,7 @@ func (p Process) Told(siblings []Peer) Process {
 	if p.Slowdown == 0 && !slices.ContainsFunc(siblings, isShort) {
 		p.Cores = 0
 	}
+	p.Supply = p.Supply.told(siblings)
 	return p
 }
 

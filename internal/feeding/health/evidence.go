@@ -22,6 +22,8 @@ const (
 	Paused
 	// ComesAndGoes: the relay keeps falling silent, and coming back.
 	ComesAndGoes
+	// Starved: the relay falls behind, since its machine's host takes much of its time.
+	Starved
 )
 
 // Evidence is why a relay was found sick.
@@ -35,6 +37,8 @@ type Evidence struct {
 	Hosts int
 	// Total is for that too: nothing gets between the two relays, rather than too little.
 	Total bool
+	// Stolen is for Starved; see [Supply].
+	Stolen float32
 }
 
 // String describes the evidence to an operator.
@@ -53,6 +57,8 @@ func (e Evidence) String() string {
 		return fmt.Sprintf("unlike %s, its process keeps being paused", e.Witness)
 	case e.Cause == ComesAndGoes:
 		return fmt.Sprintf("unlike %s, it keeps falling silent, as happens when a machine freezes or drops off the network", e.Witness)
+	case e.Cause == Starved:
+		return fmt.Sprintf("unlike %s, it falls behind while its virtual machine loses %.0f%% of its time to the host", e.Witness, 100*e.Stolen)
 	}
 	return "it is well"
 }

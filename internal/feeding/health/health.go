@@ -6,7 +6,7 @@
 //
 //   - A [Meter] measures what gets through one connection.
 //   - A [Symptom] says whether something has been wrong for long enough to act on.
-//   - A [Slowdown] says how short of CPU a process is.
+//   - A [Slowdown] says how short of CPU a process is, and a [Supply] how much its machine's host leaves it.
 //   - A [Neighbourhood] is what a relay or host sees of its own region's relays.
 //   - A [Report] tells that to the node's peers.
 //   - A [Judge] runs on every sender, and finds which of the relays that it feeds are sick.

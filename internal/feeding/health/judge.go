@@ -267,7 +267,9 @@ func (j *Judge) step(now time.Duration, r *record) {
 			j.move(r, Healthy)
 		}
 	case Sick:
-		if !j.hasSymptoms(now, r) {
+		if j.staysStarved(r) {
+			r.until = max(r.until, now+j.firstBackoff()) // it has to catch up from its sibling before it can import
+		} else if !j.hasSymptoms(now, r) {
 			j.move(r, Recovering)
 		}
 	case Recovering:

@@ -34,6 +34,7 @@ type Process struct {
 	Cores float32
 	// Unsteady: it is paused now and then, though perhaps too little to call that its Trouble.
 	Unsteady bool
+	Supply   Supply
 }
 
 // Complaint says who gets no rows, or too few, from a relay of the same region.
@@ -74,6 +75,7 @@ func (r *Report) Message() *wire.Health {
 	message.SendsWell = r.SendsWell
 	message.Slowdown, message.Unsteady = float32(r.Process.Slowdown), r.Process.Unsteady
 	message.Cores = r.Process.Cores
+	message.MostCores, message.Stolen = r.Process.Supply.Cores, r.Process.Supply.Stolen
 	for _, c := range r.Complaints {
 		message.Complaints = append(message.Complaints, &wire.Complaint{
 			Relay: c.Relay, Own: c.Own, Unreachable: c.Unreachable, Hosts: uint32(c.Hosts), MostHosts: c.MostHosts, NoHosts: c.NoHosts,
@@ -92,6 +94,9 @@ func ReportFrom(message *wire.Health) *Report {
 	}
 	if message.Cores > 0 {
 		report.Process.Cores = message.Cores
+	}
+	if message.MostCores > 0 && message.Stolen >= 0 && message.Stolen <= 1 {
+		report.Process.Supply = Supply{Cores: message.MostCores, Stolen: message.Stolen}
 	}
 	if cause := Cause(message.Trouble); cause == Paused || cause == SlowToSend {
 		report.Trouble = cause

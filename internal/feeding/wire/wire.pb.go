@@ -815,6 +815,8 @@ type Health struct {
 	Slowdown      float32                `protobuf:"fixed32,8,opt,name=slowdown,proto3" json:"slowdown,omitempty"`
 	Unsteady      bool                   `protobuf:"varint,9,opt,name=unsteady,proto3" json:"unsteady,omitempty"`
 	Cores         float32                `protobuf:"fixed32,11,opt,name=cores,proto3" json:"cores,omitempty"`
+	MostCores     float32                `protobuf:"fixed32,12,opt,name=most_cores,json=mostCores,proto3" json:"most_cores,omitempty"`
+	Stolen        float32                `protobuf:"fixed32,13,opt,name=stolen,proto3" json:"stolen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -915,6 +917,20 @@ func (x *Health) GetUnsteady() bool {
 func (x *Health) GetCores() float32 {
 	if x != nil {
 		return x.Cores
+	}
+	return 0
+}
+
+func (x *Health) GetMostCores() float32 {
+	if x != nil {
+		return x.MostCores
+	}
+	return 0
+}
+
+func (x *Health) GetStolen() float32 {
+	if x != nil {
+		return x.Stolen
 	}
 	return 0
 }
@@ -4331,7 +4347,7 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"PartsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xb6\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xed\x02\n" +
 	"\x06Health\x12\x1a\n" +
 	"\bsiblings\x18\x01 \x03(\tR\bsiblings\x127\n" +
 	"\n" +
@@ -4345,7 +4361,10 @@ const file_wire_proto_rawDesc = "" +
 	"sends_well\x18\a \x01(\bR\tsendsWell\x12\x1a\n" +
 	"\bslowdown\x18\b \x01(\x02R\bslowdown\x12\x1a\n" +
 	"\bunsteady\x18\t \x01(\bR\bunsteady\x12\x14\n" +
-	"\x05cores\x18\v \x01(\x02R\x05coresJ\x04\b\n" +
+	"\x05cores\x18\v \x01(\x02R\x05cores\x12\x1d\n" +
+	"\n" +
+	"most_cores\x18\f \x01(\x02R\tmostCores\x12\x16\n" +
+	"\x06stolen\x18\r \x01(\x02R\x06stolenJ\x04\b\n" +
 	"\x10\v\"\xa5\x01\n" +
 	"\tComplaint\x12\x14\n" +
 	"\x05relay\x18\x01 \x01(\tR\x05relay\x12\x10\n" +

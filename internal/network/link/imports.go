@@ -9,7 +9,7 @@ import (
 // Go shares the cores evenly among those, so a relay that is short of CPU would take in far more than it passes on. Its receivers
 // would fall off the log, and raw rows would make it shorter still. A row that waits at the origin instead merges with its next change.
 //
-// So imported rows come last. They never have every core, and when they queue for one, all else that is ready to run goes first.
+// So imported rows come last. They leave a core free, and when they queue for one, all else that is ready to run goes first.
 // That depends on no receiver, so a slow host cannot hold the import back.
 
 // importCores is the cores that a node's imported rows may use. The zero value is ready, and it is safe for concurrent use.
@@ -32,7 +32,8 @@ func (c *importCores) run(work func()) {
 }
 
 func (c *importCores) current() chan struct{} {
-	room := max(runtime.GOMAXPROCS(0)-1, 1)
+	cores := runtime.GOMAXPROCS(0)
+	room := max(cores-1, min(cores, 2)) // one core of two is more than the senders need
 	for {
 		current := c.taken.Load()
 		if current != nil && cap(*current) == room {

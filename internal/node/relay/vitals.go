@@ -28,6 +28,8 @@ func watchProcess(ctx context.Context, node *replica.Node) {
 		pauses   health.Pauses
 		meter    cpu.Meter
 		use      health.CPUUse
+		theft    cpu.Theft
+		thefts   health.Thefts
 		measured time.Duration
 	)
 	for range clock.Ticks(ctx, 50*time.Millisecond) {
@@ -39,7 +41,10 @@ func watchProcess(ctx context.Context, node *replica.Node) {
 			node.SetCores(runtime.GOMAXPROCS(0))
 			ran, waited := meter.Take()
 			slowdown := use.Observe(now, ran, waited, runtime.GOMAXPROCS(0))
-			node.SetProcess(health.Process{Slowdown: slowdown, Cores: use.Cores(), Unsteady: pauses.Share() >= unsteadyShare})
+			node.SetProcess(health.Process{
+				Slowdown: slowdown, Cores: use.Cores(), Unsteady: pauses.Share() >= unsteadyShare,
+				Supply: thefts.Observe(now, theft.Take(), runtime.GOMAXPROCS(0)),
+			})
 		}
 	}
 }

@@ -1,0 +1,87 @@
+package health
+
+import (
+	"testing"
+	"time"
+)
+
+// newRobbedCourt has the figures of two relays on virtual machines. Neither waits much for a core, and a, which is behind, uses as many as b.
+func newRobbedCourt(t *testing.T, a, b Supply) *court {
+	c := newCourt(t)
+	c.run(target)
+	c.a.Report.Process = Process{Slowdown: 2, Cores: 2, Supply: a}
+	c.b.Report.Process = Process{Slowdown: 1.4, Cores: 2.1, Supply: b}
+	c.b.Reading = idle
+	return c
+}
+
+func TestARobbedRelayLosesItsWorkInSecondsAndGetsItBackOnceItIsNotRobbed(t *testing.T) {
+	c := newRobbedCourt(t, Supply{Cores: 5, Stolen: 0.6}, Supply{Cores: 5, Stolen: 0.1})
+	c.run(3*time.Second, c.loaded(&c.a, c.unlessSick("a"), stalled), func() {
+		if c.judge.Probes(c.now, "b") {
+			t.Fatal("the sibling is loaded with padding")
+		}
+	})
+	c.expect(1, "a")
+
+	// Without its work it keeps up, and its sibling is the busy one.
+	c.a.Report.Process.Supply.Stolen = 0.4
+	c.run(10*target, c.loaded(&c.a, c.unlessSick("a"), full), func() { c.b.Reading = trickle })
+	c.expect(1, "a")
+
+	c.a.Report.Process.Supply, c.b.Reading = Supply{}, idle
+	c.run(c.judge.firstBackoff(), c.loaded(&c.a, c.unlessSick("a"), full))
+	c.expect(1, "a")
+	c.run(target, c.loaded(&c.a, c.unlessSick("a"), full))
+	c.expect(2)
+}
+
+func TestTheWorkFollowsWhenTheOtherRelayIsRobbedInstead(t *testing.T) {
+	robbed, well := Supply{Cores: 5, Stolen: 0.6}, Supply{Cores: 5}
+	c := newRobbedCourt(t, robbed, well)
+	c.run(3*time.Second, c.loaded(&c.a, c.unlessSick("a"), stalled))
+	c.a.Report.Process.Supply, c.b.Report.Process.Supply = well, robbed
+	c.run(6*time.Second, c.loaded(&c.a, never, full), c.loaded(&c.b, c.unlessSick("b"), stalled))
+	c.expect(2, "b")
+}
+
+func TestTheftMovesNoWorkUnlessTheSiblingWouldDoBetter(t *testing.T) {
+	for name, each := range map[string]struct {
+		a, b       Supply
+		own, other Reading
+	}{
+		"it keeps up":                      {Supply{5, 0.6}, Supply{5, 0}, full, idle},
+		"the sibling is behind too":        {Supply{5, 0.6}, Supply{5, 0}, stalled, stalled},
+		"the sibling is robbed too":        {Supply{5, 0.6}, Supply{5, 0.45}, stalled, idle},
+		"the sibling has fewer cores":      {Supply{8, 0.5}, Supply{4, 0}, stalled, idle},
+		"the sibling has said nothing":     {Supply{5, 1}, Supply{}, stalled, idle},
+		"it loses too little":              {Supply{5, 0.3}, Supply{5, 0}, stalled, idle},
+		"it is only smaller":               {Supply{2, 0}, Supply{8, 0}, stalled, idle},
+		"its sender is what is being slow": {Supply{5, 0.6}, Supply{5, 0}, Reading{Stalled: true, SenderStalled: true}, idle},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newRobbedCourt(t, each.a, each.b)
+			c.a.Reading, c.b.Reading = each.own, each.other
+			c.run(10 * target)
+			c.expect(0)
+		})
+	}
+}
+
+func TestARelayTellsOfTheftOnlyWhileItOrASiblingIsRobbed(t *testing.T) {
+	var thefts Thefts
+	var supply Supply
+	for second := range 3 {
+		supply = thefts.Observe(time.Duration(second+1)*time.Second, 0.65, 5)
+	}
+	well, robbed := Process{Supply: Supply{Cores: 5, Stolen: 0.1}}, Process{Supply: supply}
+	if !supply.trails(Supply{Cores: 5}, standInCost) {
+		t.Errorf("after three seconds of theft: %+v", supply)
+	}
+	beside := func(sibling Process) []Peer {
+		return []Peer{{Report: ReportFrom((&Report{Process: sibling}).Message())}}
+	}
+	if well.Told(beside(well)) != (Process{}) || well.Told(beside(robbed)) != well || beside(robbed.Told(nil))[0].Report.Process != robbed {
+		t.Error(well.Told(beside(well)), well.Told(beside(robbed)), robbed.Told(nil))
+	}
+}
