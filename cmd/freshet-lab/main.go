@@ -20,6 +20,7 @@ import (
 	"github.com/larkfeed/freshet/lab/scenario"
 	"github.com/larkfeed/freshet/lab/serving"
 	"github.com/larkfeed/freshet/lab/slice"
+	"github.com/larkfeed/freshet/lab/timeline"
 )
 
 type commands struct {
@@ -32,6 +33,7 @@ type commands struct {
 	Node  machine.Node      `cmd:"" help:"Run this machine's nodes of a scenario, and count its bytes to other sites."`
 	Drive slice.Drive       `cmd:"" help:"Play one slice of a scenario against nodes on other machines."`
 	Merge slice.Merge       `cmd:"" help:"Make the report of a run on separate machines."`
+	Table timeline.Table    `cmd:"" help:"Show where the time of a run on separate machines went."`
 	Flood flood.Flood       `cmd:"" help:"Find how many rows a second an origin takes, and check that it kept them."`
 
 	Profiles string `placeholder:"ADDRESS" help:"Serve the lab's own profiles there, for go tool pprof."`

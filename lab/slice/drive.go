@@ -63,7 +63,7 @@ func (d *Drive) Run(ctx context.Context) error {
 		return errors.New("a search and several readers need one machine: use 'freshet-lab run'")
 	}
 	d.roster = roster
-	d.times = timeline.Start(d.Out, fmt.Sprint("slice-", d.Slice.Index), "trainer", scenario.TrainingSite, publishes(&d.calls))
+	d.times = timeline.Start(d.Out, fmt.Sprint("slice-", d.Slice.Index), timeline.Trainer, scenario.TrainingSite, publishes(&d.calls))
 	defer d.times.Close()
 	collectOften(int64(s.Size) / int64(max(d.Slice.Count, 1)))
 	d.as, err = d.Certs.Roles()

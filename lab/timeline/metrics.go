@@ -20,7 +20,7 @@ var (
 	// unwanted metrics change all the time, and say nothing of where time goes.
 	unwanted = regexp.MustCompile(`^(group_(last|applied)_index|certificate|build_info|memory_|model_|table_(rows|bytes|memory)|link_budget)`)
 	// everySecond are the columns that phases are timed by.
-	everySecond = []string{"frontier_age_seconds", "partitions_not_ready", "rows", "published_rows_total", "group_leading", "group_waiting", "imported_partitions", scrapedColumn}
+	everySecond = []string{ageColumn, "partitions_not_ready", "rows", "published_rows_total", "group_leading", "group_waiting", "imported_partitions", scrapedColumn}
 )
 
 // scrapedColumn has the Unix millisecond at which the node's last answer came.
