@@ -146,6 +146,8 @@ func TestAlertsDashboardHasAFigureForEveryQuery(t *testing.T) {
 		_, _ = reader.Lookup(c.ctx, "users", users) // the queries below wait for some to succeed
 		return trainer.step(c.ctx)
 	})()
+	p.awaitLabel(`sum by (stage) (freshet_publish_stage_seconds_sum) > 0`, "stage",
+		"window", "turn", "check", "epoch", "commit", "answer", "log_wait", "log", "apply_wait", "apply")
 	variables, queries := strings.NewReplacer("$site", ".*", "$__rate_interval", "10m"), 0
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {

@@ -85,6 +85,7 @@ func (d *Drive) Run(ctx context.Context) error {
 		return err
 	}
 	d.times.Note(timeline.Started, start)
+	d.times.Note(timeline.Warm, start.Add(s.WarmUp.Real(s.Setting)))
 	log.Info("running", "start", start)
 	go showProgress(ctx, log, t, s.Setting, start)
 	playing, stopPlaying := context.WithCancel(ctx)

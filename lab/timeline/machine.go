@@ -56,8 +56,11 @@ func readMachine(into Values, detail bool) {
 	load := process.MachineLoad()
 	into["net.in"], into["net.out"] = load.Received>>10, load.Sent>>10
 	if self, err := proc.Self(); err == nil {
-		if counts, err := self.Snmp(); err == nil && counts.RetransSegs != nil {
-			into["net.resent_segments"] = int64(*counts.RetransSegs)
+		if counts, err := self.Snmp(); err == nil && counts.RetransSegs != nil && counts.OutSegs != nil {
+			into["net.segments"], into["net.resent_segments"] = int64(*counts.OutSegs), int64(*counts.RetransSegs)
+			if dropped := counts.Udp.RcvbufErrors; dropped != nil { // as by a tunnel
+				into["net.dropped_datagrams"] = int64(*dropped)
+			}
 		}
 	}
 	for _, resource := range []string{"cpu", "io", "memory"} {

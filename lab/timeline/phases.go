@@ -115,7 +115,7 @@ func recovered(column string, calm, fault span) func(*machine) time.Time {
 	}
 }
 
-// spans returns the time from the start to the first node that was lost and started again, and that node's absence. Either may be zero.
+// spans returns the time from the warm-up to the first node that was lost and started again, and that node's absence. Either may be zero.
 func (f fleet) spans() (calm, fault span) {
 	all := f.parts()
 	start := first(all.times(Started))
@@ -132,6 +132,9 @@ func (f fleet) spans() (calm, fault span) {
 		calm.to = fault.from
 	} else if calm.to.IsZero() {
 		calm.to = all.end()
+	}
+	if warm := first(all.times(Warm)); !warm.IsZero() && warm.Before(calm.to) {
+		calm.from = warm
 	}
 	return calm, fault
 }

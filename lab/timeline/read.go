@@ -159,7 +159,7 @@ func (all lives) readings(column string, s span) (found []reading) {
 				at = time.UnixMilli(scraped)
 			}
 			if value := float64(l.value(column, line)); s.has(at) {
-				if column == ageColumn && value == unknownAge {
+				if column == ageColumn && value <= 0 { // it is zero on a node that holds no partition yet
 					value = math.Inf(1)
 				}
 				found = append(found, reading{at, value})

@@ -76,6 +76,7 @@ const (
 	Published Event = "published" // its part of the model
 	Loaded    Event = "loaded"    // every host has that part
 	Started   Event = "started"   // the run's common start
+	Warm      Event = "warm"      // the end of the warm-up
 	Played    Event = "played"    // it makes no more writes
 	Done      Event = "done"      // the origin and every host have passed the last checks
 )

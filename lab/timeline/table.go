@@ -54,8 +54,11 @@ func (t *Table) write(out io.Writer) error {
 		rows.addPhase(p)
 	}
 	if calm.to.After(calm.from) {
-		rows.addCalm(calm)
-		rows.addRequests(calm)
+		length := calm.to.Sub(calm.from).Seconds()
+		rate := rows.of(Trainer).parts().growth("acknowledged_rows", calm) / length
+		rows.addSteady(fmt.Sprintf("**Before any fault: %.0f rows a second for %.0f s**", rate, length), calm)
+	} else {
+		rows.addSteady("The whole record", span{all[0].at[0], lives(all).end()})
 	}
 	for _, p := range after {
 		rows.addPhase(p)
@@ -109,15 +112,15 @@ func (t *table) addPhase(p phase) {
 	}
 }
 
-func (t *table) addCalm(calm span) {
-	length := calm.to.Sub(calm.from).Seconds()
-	what := fmt.Sprintf("**Before any fault: %.0f rows a second for %.0f s**", t.of(Trainer).parts().growth("acknowledged_rows", calm)/length, length)
+// addSteady has rows for a time that no machine finishes, and for the requests in it.
+func (t *table) addSteady(what string, calm span) {
 	for _, role := range allRoles {
 		if peers := t.of(role); len(peers) > 0 {
 			t.add(what, peers.describe(), nil, peers.shares(calm), peers.busiest(calm))
 			what = "meanwhile"
 		}
 	}
+	t.addRequests(calm)
 }
 
 // requests are in the order in which a publish passes them. A node's buckets double, and four of a slice's do.
