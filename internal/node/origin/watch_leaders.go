@@ -19,9 +19,9 @@ import (
 // announceEvery is how often a watcher is told what it knows already, so that it can tell silence from no news.
 const announceEvery = time.Second
 
-// Each election changes which leaders every node reaches. If all nodes told a thousand watchers of each, that work
-// would starve more leaders. Watchers need it only to find a way round a cut, so such news alone
-// waits until the last is reachRestPerWatcher old for each of them, or longestReachRest.
+// Each election changes which leaders every node reaches, and each new grid what it has heard from them. If all nodes
+// told a thousand watchers of each, that work would starve more leaders. Watchers need it only to find a way round a cut,
+// so such news alone waits until the last is reachRestPerWatcher old for each of them, or longestReachRest.
 const (
 	reachRestPerWatcher = 10 * time.Millisecond
 	longestReachRest    = 10 * time.Second
@@ -67,6 +67,8 @@ type announcement struct {
 
 	mu   sync.Mutex
 	news *freshetv1.WatchLeadersResponse
+	// encoded is the same, for sending.
+	encoded *freshetv1.WatchLeadersResponse
 	// The answer was last worked out at madeAt, and news last replaced at changedAt.
 	madeAt, changedAt time.Duration
 	// until is the ring of the bell that outdates news.
@@ -78,25 +80,36 @@ func (a *announcement) current(until <-chan struct{}, announce func() *freshetv1
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if until == a.until && clock.Now()-a.madeAt < group.TickEvery {
-		return a.news
+		return a.encoded
 	}
 	a.update(clock.Now(), announce())
 	a.madeAt, a.until = clock.Now(), until
-	return a.news
+	return a.encoded
 }
 
 // update replaces the news by the latest, if that differs in anything that should not wait.
 func (a *announcement) update(now time.Duration, latest *freshetv1.WatchLeadersResponse) {
-	reached := latest.Reached
+	reached, reachedGrids := latest.Reached, latest.ReachedGrids
 	rest := min(time.Duration(a.watchers.Load())*reachRestPerWatcher, longestReachRest)
 	if now-a.changedAt < rest {
-		latest.Reached = a.news.GetReached() // only for the comparison
+		latest.Reached, latest.ReachedGrids = a.news.GetReached(), a.news.GetReachedGrids() // only for the comparison
 	}
 	if proto.Equal(latest, a.news) {
 		return
 	}
-	latest.Reached = reached
-	a.news, a.changedAt = latest, now
+	latest.Reached, latest.ReachedGrids = reached, reachedGrids
+	a.news, a.encoded, a.changedAt = latest, preEncoded(latest), now
+}
+
+// preEncoded returns a message that has the same bytes on the wire, and takes only a copy to encode.
+func preEncoded(news *freshetv1.WatchLeadersResponse) *freshetv1.WatchLeadersResponse {
+	bytes, err := proto.Marshal(news)
+	if err != nil {
+		return news // so that each stream reports the error
+	}
+	encoded := &freshetv1.WatchLeadersResponse{}
+	encoded.ProtoReflect().SetUnknown(bytes)
+	return encoded
 }
 
 // leadership returns the terms of the groups that this node leads, and the grids if it leads group 0.

@@ -2,7 +2,6 @@ package fitness
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -36,11 +35,13 @@ func (f *frontiers) examine(now time.Duration, own Vitals, peers []*Report) map[
 	findings := map[string]finding{}
 	for region, byGroup := range freshestAges(own, peers) {
 		var ownAges, otherAges []time.Duration
-		for _, group := range slices.Sorted(maps.Keys(byGroup)) {
-			if slices.Contains(own.Groups, group) {
-				ownAges = append(ownAges, byGroup[group])
-			} else {
-				otherAges = append(otherAges, byGroup[group])
+		for group, age := range byGroup {
+			switch {
+			case age < 0:
+			case slices.Contains(own.Groups, group):
+				ownAges = append(ownAges, age)
+			default:
+				otherAges = append(otherAges, age)
 			}
 		}
 		if len(ownAges) == 0 || len(otherAges) == 0 {
@@ -66,23 +67,25 @@ func (f *frontiers) examine(now time.Duration, own Vitals, peers []*Report) map[
 	return findings
 }
 
-// freshestAges returns the least age that any node has been told, by region and group. This node's own reports may be what is lost.
-func freshestAges(own Vitals, peers []*Report) map[string]map[int]time.Duration {
+// freshestAges returns the least age that any node has been told, by region and group, or a negative one if none has.
+// This node's own reports may be what is lost.
+func freshestAges(own Vitals, peers []*Report) map[string][]time.Duration {
 	views := []map[string][]time.Duration{own.Ages}
 	for _, peer := range peers {
 		views = append(views, peer.Vitals.Ages)
 	}
-	freshest := map[string]map[int]time.Duration{}
+	freshest := map[string][]time.Duration{}
 	for _, view := range views {
 		for region, ages := range view {
-			if freshest[region] == nil {
-				freshest[region] = map[int]time.Duration{}
-			}
+			least := freshest[region]
 			for group, age := range ages {
-				if least, known := freshest[region][group]; age >= 0 && (!known || age < least) {
-					freshest[region][group] = age
+				if group == len(least) {
+					least = append(least, age)
+				} else if age >= 0 && (least[group] < 0 || age < least[group]) {
+					least[group] = age
 				}
 			}
+			freshest[region] = least
 		}
 	}
 	return freshest

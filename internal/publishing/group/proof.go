@@ -14,7 +14,6 @@ package group
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -186,8 +185,14 @@ func (p *proof) askSoon(now time.Duration) {
 }
 
 // differing names the nodes that are up with a member of another history.
-func (g *group) differing(now time.Duration) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(g.answers)), func(node string) bool { return !g.up(now, node) || !g.answers[node].differs })
+func (g *group) differing(now time.Duration) (nodes []string) {
+	for node, h := range g.answers {
+		if h.differs && g.up(now, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
 }
 
 // differsFromLeader reports whether the group's leader is of another history.
