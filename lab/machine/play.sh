@@ -5,14 +5,15 @@
 #   play.sh MACHINE ADDRESSES SCENARIO [FLAG...]
 #
 # ADDRESSES is a file with the IPv4 address of each machine, one on a line, and MACHINE counts them from 0.
-# The first machines get the nodes, in the order of 'freshet-lab nodes'. The others share the trainers, each of which is a slice.
+# The first machines get the nodes, in the order of 'freshet-lab nodes'. The others share the slices.
+# If the scenario has a crowd of trainers, each of those machines plays one slice, with its part of them. Otherwise a slice is one trainer.
 # It runs in a folder that has the run's certs, and is to get its start. freshet and freshet-lab must be on the PATH.
 #
-#   TRAINERS   how many slices there are (64)
+#   TRAINERS   how many slices there are, if the scenario has no crowd (64)
 #   FOLDER     where a node keeps its data (./data)
 #   MTU        the largest packet between sites (1500)
 set -eu
-machine=$1 addresses=$2 trainers=${TRAINERS:-64}
+machine=$1 addresses=$2 slices=${TRAINERS:-64}
 shift 2
 mapfile -t names < <(freshet-lab nodes "$@" | cut -d ' ' -f 1)
 mapfile -t machines <"$addresses"
@@ -22,6 +23,7 @@ if ((drivers < 1)); then
 	echo "$addresses has ${#machines[@]} machines: give one for each of the $nodes nodes, and some for the trainers" >&2
 	exit 2
 fi
+if grep -qs '^trainers:' "$1"; then slices=$drivers; fi
 
 for ((i = 0; i < nodes; i++)); do echo "${names[i]} ${machines[i]}:7400"; done >roster
 plan=("$@" --roster roster --start-file start --out records --certs certs)
@@ -31,8 +33,8 @@ fi
 
 mkdir -p records
 # Slices share a machine, and idle threads of each would keep waking one another.
-export GOMAXPROCS=$(($(nproc) * drivers / trainers + 1))
-for ((slice = machine - nodes; slice < trainers; slice += drivers)); do
-	freshet-lab --profiles "127.0.0.1:$((7500 + slice))" drive "${plan[@]}" --slice "$slice/$trainers" 2>"records/slice-$slice.log" &
+if ((slices > drivers)); then export GOMAXPROCS=$(($(nproc) * drivers / slices + 1)); fi
+for ((slice = machine - nodes; slice < slices; slice += drivers)); do
+	freshet-lab --profiles "127.0.0.1:$((7500 + slice))" drive "${plan[@]}" --slice "$slice/$slices" 2>"records/slice-$slice.log" &
 done
 wait

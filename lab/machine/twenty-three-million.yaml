@@ -1,14 +1,20 @@
 # For separate machines: see docs/separate-machines.md. The faults are the operator's to make.
-# This has not been run. An origin node has about the load of ten-million.yaml, and a shard that of three-million.yaml.
-about: 23 million rows a second. Steady state, and then an origin leader and a relay lose power.
-size: 76GB
-speed: 40
+# The size times the speed is 3 TB. So a link has 10 Gbit/s, and the audits and the history cost what they would at 3 TB.
+# The reference's rows are written faster, until as many different ones change in a real second as do there.
+about: 23 million rows a second from 1,024 trainers. Steady state, and then an origin leader and a relay lose power.
+size: 40GB
+speed: 75
+real_write_rate: 23_200_000
+trainers: 1024
+publish_every: 1s real
 precision: auto
 rtt: 80ms
-origins: 240
-groups: 720
-partitions: 720
-shards: 60
+origins: 128
+groups: 384
+partitions: 384
+regions: 2
+shards: 24
+wide_shard: 4
 bound: 60s real
 warm_up: 60s real
 measure: 150s real

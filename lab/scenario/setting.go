@@ -34,6 +34,9 @@ type Setting struct {
 	// the rows that it wrote. Otherwise one trainer hands over each model second's rows.
 	PublishEvery Span `json:"publish_every,omitzero" yaml:"publish_every"`
 	Trainers     int  `json:"trainers"`
+	// RealWriteRate, if set, has a crowd's rows written as much faster or slower as it takes to publish so many in a real second.
+	// The skew and the sizes of the steps stay. So a model that fits a few machines can have the rate of one that does not.
+	RealWriteRate float64 `json:"real_write_rate,omitempty" yaml:"real_write_rate"`
 	// Readers is how many clients share each region's lookups.
 	Readers int `json:"readers"`
 	// LookupDeadline, if set, is the real time that they give a lookup, in place of 2 seconds.
@@ -176,6 +179,7 @@ func (s Setting) check() error {
 		require(s.System != Redis || s.JudgeOneIn == 1, "Redis has no versions, so every row must be judged"),
 		require(s.Trainers >= 1 && s.Trainers <= mostTrainers, fmt.Sprintf("trainers must be from 1 to %d", mostTrainers)),
 		require(s.Trainers == 1 || s.PublishEvery.Length > 0, "several trainers need publish_every, such as '1s real'"),
+		require(s.RealWriteRate == 0 || s.RealWriteRate > 0 && s.PublishEvery.Length > 0, "real_write_rate must be above 0, and needs publish_every"),
 		require(s.Readers >= 1 && s.LookupDeadline >= 0, "readers and lookup_deadline must be above 0"),
 		require(s.System != Redis || s.Trainers == 1 && s.Readers == 1, "Redis runs only with one trainer, and one reader in each region"),
 		require(s.WideShard >= 0, "wide_shard must be a number of plain hosts"),

@@ -66,11 +66,10 @@ func (d *Drive) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// Every slice asks, and only the first to do so changes anything.
-	if err := cluster.Init(ctx, d.origins(), d.as.Operator); err != nil {
+	log := slog.With("slice", d.Slice.String())
+	if err := d.initialize(ctx, log); err != nil {
 		return err
 	}
-	log := slog.With("slice", d.Slice.String())
 	t, err := d.load(ctx, log, s.Setting, laws)
 	if err != nil {
 		return err
@@ -80,15 +79,23 @@ func (d *Drive) Run(ctx context.Context) error {
 		return err
 	}
 	log.Info("running", "start", start)
-	go showProgress(ctx, log, t, s.Setting, start)
+	go d.showProgress(ctx, log, t, s.Setting, start)
 	playing, stopPlaying := context.WithCancel(ctx)
 	usage := make(chan []machine.Usage, 1)
 	go func() { usage <- watchUsage(playing, start) }()
 	err = t.Run(playing, start, s.Length())
 	stopPlaying()
+	o := outcome{Index: d.Slice.Index, Count: d.Slice.Count, Run: machine.Describe(s.Setting), Start: start, Length: s.Length(), Usage: <-usage}
 	if err != nil {
+		o.Length = s.Model(time.Since(start))
+	}
+	// The last checks may never end on a cluster that has collapsed. So the figures are saved first, as those of a failed run.
+	o.Result, o.Calls = t.Result(), d.calls.Since(start)
+	o.Result.Violate(tally.Traffic, o.Length, fmt.Sprintf("slice %v did not finish its last checks", d.Slice))
+	if err := errors.Join(err, o.write(d.Out)); err != nil {
 		return err
 	}
+	log.Info("saved the figures, and making the last checks")
 	origin, err := traffic.DialOrigin(ctx, d.origins(), d.as.Trainer)
 	if err != nil {
 		return err
@@ -97,12 +104,24 @@ func (d *Drive) Run(ctx context.Context) error {
 	if err := t.Finish(ctx, origin, stage.ConvergeWithin(s.Setting)); err != nil {
 		return err
 	}
-	result := t.Result()
-	log.Info("done", "violations", result.ViolationCount())
-	return outcome{
-		Index: d.Slice.Index, Count: d.Slice.Count, Run: machine.Describe(s.Setting), Start: start, Length: s.Length(),
-		Result: result, Calls: d.calls.Since(start), Usage: <-usage,
-	}.write(d.Out)
+	o.Result, o.Calls = t.Result(), d.calls.Since(start)
+	if err := o.write(d.Out); err != nil {
+		return err
+	}
+	log.Info("done", "violations", o.Result.ViolationCount())
+	return o.verdict()
+}
+
+// initialize waits for as long as the origin's machines take to come up. Every slice asks, and only the first to do so changes anything.
+func (d *Drive) initialize(ctx context.Context, log *slog.Logger) error {
+	for {
+		err := cluster.Init(ctx, d.origins(), d.as.Operator)
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		log.Warn("trying again", "cause", err)
+		time.Sleep(time.Second)
+	}
 }
 
 // watchUsage reads what the slice and its machine have used each second, until the context ends.
@@ -177,37 +196,21 @@ func (d *Drive) connect(ctx context.Context, t *traffic.Traffic, region string) 
 	return nil
 }
 
-func showProgress(ctx context.Context, log *slog.Logger, t *traffic.Traffic, s scenario.Setting, start time.Time) {
-	var last time.Duration
-	for ticks := time.Tick(10 * time.Second); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
-		now := max(s.Model(time.Since(start)).Truncate(tally.Resolution), 0)
-		var figures []any
-		t.Peek(func(r *tally.Result) {
-			n := r.Numbers(last, now)
-			figures = []any{
-				"at", now, "mean_staleness_s", n.MeanStaleness, "total_error", n.TotalError, "worst_staleness_s", n.WorstStaleness,
-				"late_share", n.LateShare, "lag", max(r.TrainerLag, r.ReaderLag), "violations", r.ViolationCount(),
-			}
-		})
-		log.Info("progress", figures...)
-		last = now
-	}
-}
-
-// write fails if a promise was broken or the slice fell behind, but only once the result is safe.
+// write replaces the slice's file in one step.
 func (o outcome) write(folder string) error {
 	text, err := json.Marshal(o)
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(folder, fmt.Sprint(o.Index, suffix)), text, 0o644); err != nil {
+	path := filepath.Join(folder, fmt.Sprint(o.Index, suffix))
+	if err := os.WriteFile(path+".new", text, 0o644); err != nil {
 		return err
 	}
+	return os.Rename(path+".new", path)
+}
+
+// verdict fails if a promise was broken or the slice fell behind.
+func (o outcome) verdict() error {
 	if len(o.Result.Violations) > 0 {
 		return fmt.Errorf("%d violations, the first of them %v", o.Result.ViolationCount(), o.Result.Violations[0])
 	}

@@ -50,8 +50,9 @@ func TrafficOptions(s scenario.Setting, laws *workload.Workload) traffic.Options
 	options := traffic.Options{
 		Workload: laws, Size: int64(s.Size), Seed: s.Seed, Speed: s.Speed, Precision: s.Precision,
 		ReadRate: cmp.Or(s.RealReadRate/s.Speed, s.ReadRate), JudgeOneIn: s.JudgeOneIn,
-		Trainers: s.Trainers, PublishEvery: s.PublishEvery.Model(s), LookupDeadline: s.LookupDeadline,
+		Trainers: s.Trainers, PublishEvery: s.PublishEvery.Model(s), LookupDeadline: s.LookupDeadline, WriteRate: s.RealWriteRate,
 	}
+	_, options.Partitions = s.Shape()
 	if s.System == scenario.Freshet && !s.NoBound {
 		options.Bound = s.Bound.Model(s)
 	}

@@ -19,7 +19,7 @@ type step struct {
 }
 
 // trainInCrowd has each trainer take a step once in every period, and publish the rows of that step.
-// The trainers' turns are spread evenly over the period.
+// The trainers' turns are spread evenly over the period, and those of other slices fall between them.
 func (t *Traffic) trainInCrowd(ctx context.Context, length time.Duration) {
 	crowd, count := t.model.NewCrowd(len(t.outboxes)), len(t.outboxes)
 	steps := make([]chan step, count)
@@ -34,8 +34,9 @@ func (t *Traffic) trainInCrowd(ctx context.Context, length time.Duration) {
 			}
 		})
 	}
+	early := float64(t.options.Slice.Index) / float64(max(t.options.Slice.Count, 1))
 	for turn := 0; ; turn++ {
-		due := time.Duration(float64(t.options.PublishEvery) * float64(turn+1) / float64(count))
+		due := time.Duration(float64(t.options.PublishEvery) * (float64(turn+1) - early) / float64(count))
 		if due > length {
 			return
 		}

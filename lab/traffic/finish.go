@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/freshet/lab/tally"
+	"github.com/larkfeed/freshet/lab/workload"
 )
 
 const (
@@ -56,26 +57,35 @@ func (t *Traffic) Finish(ctx context.Context, origin Reader, convergeWithin time
 // auditOrigin reads every row back. All the last states were acknowledged, so
 // any other answer is a lost write.
 func (t *Traffic) auditOrigin(ctx context.Context, origin Reader) {
-	const stride = 10_000
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(parallelAudits)
-	for first := 0; first < t.model.Rows() && ctx.Err() == nil; first += stride {
-		rows := make([]int, min(stride, t.model.Rows()-first))
-		for i := range rows {
-			rows[i] = first + i
-		}
-		reads.Go(func() error {
-			for _, rows := range t.batches(rows, 1000) {
-				if err := t.auditOriginRows(ctx, origin, rows); err != nil {
-					return err
-				}
+	for _, ofPartition := range inTurn(t.rowsByPartition(), t.options.Slice) {
+		for _, rows := range t.batches(ofPartition, 1000) {
+			if ctx.Err() == nil {
+				reads.Go(func() error { return t.auditOriginRows(ctx, origin, rows) })
 			}
-			return nil
-		})
+		}
 	}
 	if err := reads.Wait(); err != nil {
 		t.violate(tally.Durable, "%v", err)
 	}
+}
+
+// rowsByPartition sorts the rows so that a read of many asks one Raft group, and not each for a few.
+func (t *Traffic) rowsByPartition() [][]int {
+	sorted := make([][]int, max(t.options.Partitions, 1))
+	for row := range t.model.Rows() {
+		name, id := t.model.Name(row)
+		partition := keyOf(t.tables[name].seed, id) % uint64(len(sorted))
+		sorted[partition] = append(sorted[partition], row)
+	}
+	return sorted
+}
+
+// inTurn has each slice begin at another place in a list, so that they do not all ask the same node at once.
+func inTurn[T any](list []T, slice workload.Slice) []T {
+	first := len(list) * slice.Index / max(slice.Count, 1)
+	return slices.Concat(list[first:], list[:first])
 }
 
 func (t *Traffic) auditOriginRows(ctx context.Context, origin Reader, rows []int) error {
@@ -110,14 +120,18 @@ func (t *Traffic) converge(ctx context.Context, inTime func() bool) []error {
 	ofHosts := make([]error, len(members))
 	turns := make(chan struct{}, parallelAudits)
 	var audits sync.WaitGroup
-	for i, m := range members {
+	for i, m := range inTurn(members, t.options.Slice) {
+		turns <- struct{}{}
 		audits.Go(func() {
 			random := rand.New(rand.NewPCG(t.options.Seed, uint64(i)))
-			for again := true; again; again = again && ofHosts[i] != nil && sleep(ctx, auditPause) {
-				turns <- struct{}{}
-				again = inTime()
+			for {
+				again := inTime()
 				ofHosts[i] = t.audit(ctx, m, random)
 				<-turns
+				if !again || ofHosts[i] == nil || !sleep(ctx, auditPause) {
+					return
+				}
+				turns <- struct{}{}
 			}
 		})
 	}

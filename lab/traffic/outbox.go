@@ -14,10 +14,13 @@ import (
 )
 
 const (
-	// mostCalls and batchBytes limit what is in flight. The bytes are those of fp32 weights.
+	// mostCalls and mostBytes limit what is in flight. The bytes are those of fp32 weights.
 	// A call stays open while any one origin node is slow.
-	mostCalls  = 128
+	mostCalls = 128
+	mostBytes = mostCalls * batchBytes
+	// batchBytes limits a batch. stepBytes does so in a crowd, whose trainers publish a whole step in one call.
 	batchBytes = 2 << 20
+	stepBytes  = 16 << 20
 	// publishTimeout and retryPause are real times.
 	publishTimeout = 10 * time.Second
 	retryPause     = 50 * time.Millisecond
@@ -50,7 +53,8 @@ type outbox struct {
 	// waits is nil unless the trainer is one of a crowd. Such a trainer publishes only at its steps, and
 	// one that is alone also whenever a publish has ended.
 	waits *waits
-	calls int
+	// calls and bytes count what is in flight.
+	calls, bytes int
 	// acknowledged counts rows, and failure is the last error of a publish.
 	acknowledged int64
 	failure      error
@@ -143,21 +147,27 @@ func (o *outbox) oldestQueue() (oldest *queue) {
 func (o *outbox) dispatch(ctx context.Context) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for o.calls < mostCalls {
+	for o.calls < mostCalls && o.bytes < mostBytes {
 		q := o.oldestQueue()
 		if q == nil {
 			return
 		}
 		b := o.takeBatch(q)
-		o.calls++
+		o.calls, o.bytes = o.calls+1, o.bytes+o.bytesOf(b)
 		o.publishes.Go(func() { o.publish(ctx, b) })
 	}
 }
 
+func (o *outbox) bytesOf(b *batch) int { return 4 * b.size() * o.traffic.tables[b.table].dimension }
+
 // takeBatch makes a batch of the first rows of a queue.
 func (o *outbox) takeBatch(q *queue) *batch {
 	t, now := o.traffic, o.traffic.now()
-	count := min(len(q.entries), t.tables[q.table].batchRows())
+	limit := batchBytes
+	if o.waits != nil {
+		limit = stepBytes
+	}
+	count := min(len(q.entries), t.tables[q.table].batchRows(limit))
 	b := newBatch(q.table, count*t.tables[q.table].dimension)
 	b.content.Bulk, b.since = t.start.Load() == nil, now
 	for _, e := range q.entries[:count] {
@@ -209,7 +219,7 @@ func (o *outbox) publish(ctx context.Context, b *batch) {
 		sleep(ctx, retryPause)
 	}
 	o.mu.Lock()
-	o.calls--
+	o.calls, o.bytes = o.calls-1, o.bytes-o.bytesOf(b)
 	o.mu.Unlock()
 	if ctx.Err() == nil && o.waits == nil {
 		o.dispatch(ctx)

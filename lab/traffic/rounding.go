@@ -16,12 +16,12 @@ type table struct {
 	seed uint64
 }
 
-// batchRows returns the most rows that one publish takes.
-func (t table) batchRows() int {
+// batchRows returns the most rows that a publish of so many bytes takes.
+func (t table) batchRows(bytes int) int {
 	if t.dense {
 		return 1
 	}
-	return batchBytes/(8+4*t.dimension) + 1
+	return bytes/(8+4*t.dimension) + 1
 }
 
 func (t table) rounds() bool { return t.precision.Kind() != precision.Exact }

@@ -44,6 +44,10 @@ type Options struct {
 	// publishes it. The result then has the flow of their writes. Otherwise one trainer hands over each second's rows.
 	PublishEvery time.Duration
 	Trainers     int
+	// WriteRate, if set, is given to [Traffic.SetWriteRate] at the beginning.
+	WriteRate float64
+	// Partitions, if set, is how many the cluster has. The last check of the origin then reads one at a time.
+	Partitions int
 	// CountByGroup, if set, is the cluster's shape. A crowd's flow then says which Raft groups acknowledged the rows.
 	CountByGroup Shape
 	// JudgeOneIn, if above one, has only that part of the rows judged, which then stands for all in the figures.
@@ -116,6 +120,9 @@ func New(options Options) (*Traffic, error) {
 	}
 	t := &Traffic{options: options, model: model, result: tally.NewResult(), questions: questions{sent: map[*time.Duration]bool{}}}
 	t.readRate.Store(math.Float64bits(options.ReadRate))
+	if options.WriteRate > 0 {
+		t.SetWriteRate(options.WriteRate)
+	}
 	t.tables, err = describeTables(options)
 	if err != nil {
 		return nil, err

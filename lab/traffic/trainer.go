@@ -17,7 +17,7 @@ const loadRows = 1 << 16
 // while no fault is being played, before the lab gives up on it.
 const outageTimeout = time.Minute
 
-// parallelOpenings is how many trainers connect at a time.
+// parallelOpenings is how many trainers connect at a time, in all slices together. Each slice may connect one.
 const parallelOpenings = 16
 
 // Load has the first trainer publish the model, as fast as it is taken, and then connects the others.
@@ -52,7 +52,7 @@ func (t *Traffic) Load(ctx context.Context) error {
 func (t *Traffic) connect(ctx context.Context, first, end int) ([]Client, error) {
 	clients := make([]Client, end-first)
 	var openings errgroup.Group
-	openings.SetLimit(parallelOpenings)
+	openings.SetLimit(max(parallelOpenings/max(t.options.Slice.Count, 1), 1))
 	for i := range clients {
 		writer := fmt.Sprintf("lab-trainer-%d", t.options.Slice.Index)
 		if first+i > 0 {
