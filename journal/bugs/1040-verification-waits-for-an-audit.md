@@ -1,6 +1,6 @@
-# A returning relay's verification waits for an audit
+# A returning relay's verification waited for an audit
 
-**Open.** No answer is wrong, and no test in CI shows it. The wait is shown in the simulation and with real processes. That it is what happened on separate machines is inferred, since no log line tells of an audit or a verification.
+**Fixed.** No answer was wrong. The wait was shown in the simulation and with real processes. That it is what happened on separate machines is inferred, since no log line tells of an audit or a verification.
 
 **How it showed.** In [`three-million.yaml`](../../lab/machine/three-million.yaml) on `042093c9`, a relay with 24 partitions of 325,000 rows lost power. Its sibling filled it, four partitions at a time, and its shard went on answering.
 
@@ -19,7 +19,7 @@ Neither machine was starved. During those 45 s both were half idle, with 9% and 
 
 1. A relay that has been audited asks for an audit of each of its sessions, also of one that is still being filled.
 2. That audit can begin once the session has compared. The receiver asks for its verification only when it has caught up, which is a round trip or two later.
-3. A verification follows any audit that is running. The audit then stops pausing, but it still has only one question under way, where a verification has 16.
+3. A verification followed any audit that was running. The audit then stopped pausing, but it still had only one question under way, where a verification has 16.
 4. A question to a node that serves is about one range, and such a partition has 1,024. While other partitions forward blocks, the connection [rests](../../internal/feeding/mux/rest.go) for 40 ms between turns.
 
 So the audit takes 1,024 times 40 ms, which is 41 s, and the verification a sixteenth of that. Together they make 43.5 s, and the relay took 44.7. The wait grows with a partition's rows.
@@ -36,8 +36,8 @@ We also changed a copy of `bench/shard` to have 16 partitions of 325,000 rows, o
 
 | | sessions whose audit had begun first | their wait, s | the relay's return, s |
 |---|---|---|---|
-| as it is | the last 4 of 16 | 46 to 47 | 59.4 |
-| with the proposed fix | 2 of the last 4 | under 0.01 | 11.5 |
+| before | the last 4 of 16 | 46 to 47 | 59.4 |
+| with the fix | 2 of the last 4 | under 0.01 | 11.5 |
 
 So the wait ends by itself under load. On separate machines it probably ended at about the same time as the writes by chance.
 
@@ -45,4 +45,6 @@ Two earlier runs asked for audits again and again, and did not show the wait. In
 
 **Wrong guesses.** We first suspected that a relay which imports while it is filled never gets its proof of freshness. The one line that pointed there was about partition 2, which was ready within 5 s.
 
-**Proposed fix.** A verification compares every value, so a running audit should give way to it: ask no more, wait for the answers that are under way, and begin again afterwards. With those six lines in `continueAudit`, the first simulated case takes 0.76 s. They are not in the main line yet.
+**Fix.** A verification compares every value, so a running audit gives way to it in [`continueAudit`](../../internal/feeding/feed/audit.go): it asks no more, waits for the answers that are under way, and begins again afterwards.
+
+**Test.** `TestAVerificationDoesNotWaitForAnAudit`, in the simulation, restarts a relay with and without an audit, and requires that the audit ends too. The runs with real processes above had an earlier writing of the same change.

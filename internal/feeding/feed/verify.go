@@ -39,10 +39,10 @@ func (r *Receiver) HandleVerified(result *wire.Verified) bool {
 	return asked && result.GetComplete() && row.Version(result.GetSenderFrontier()) >= rows.Horizon && !slices.ContainsFunc(rows.Tables(), missed)
 }
 
-// Verify takes a receiver's request for a verification. It follows any audit that is running.
+// Verify takes a receiver's request for a verification. Any audit that is running gives way to it.
 func (s *Sender) Verify() {
 	s.audit.verifyWanted = true
-	s.leaveJointAudit() // which pauses
+	s.leaveJointAudit()
 }
 
 // rememberedStates is how many states of a layer a feed keeps. A receiver that crashes loses the last that it was sent.
