@@ -30,7 +30,7 @@ func TestARobbedRelayLosesItsWorkInSecondsAndGetsItBackOnceItIsNotRobbed(t *test
 	c.expect(1, "a")
 
 	c.a.Report.Process.Supply, c.b.Reading = Supply{}, idle
-	c.run(c.judge.firstBackoff(), c.loaded(&c.a, c.unlessSick("a"), full))
+	c.run(c.judge.firstBackoff()-tick, c.loaded(&c.a, c.unlessSick("a"), full))
 	c.expect(1, "a")
 	c.run(target, c.loaded(&c.a, c.unlessSick("a"), full))
 	c.expect(2)
