@@ -87,7 +87,7 @@ func (j *Judge) mustLast(now time.Duration, r *record, evidence Evidence) time.D
 	witness := j.relays[evidence.Witness]
 	switch {
 	case evidence.Cause == Starved:
-		return window // both the theft and the stall have taken seconds to show
+		return window // the theft has taken seconds to show
 	case evidence.Cause == CutFromRegion && catchingUpOnBusyCores(r, witness) && !r.longCut.Lasts():
 		return j.trialLength()
 	case evidence.Cause == SlowToSend && !witness.connection.Report.SendsWell:

@@ -75,6 +75,7 @@ func (r *Report) Message() *wire.Health {
 	message.SendsWell = r.SendsWell
 	message.Slowdown, message.Unsteady = float32(r.Process.Slowdown), r.Process.Unsteady
 	message.Cores = r.Process.Cores
+	message.Short = r.Process.Supply.Short
 	message.MostCores, message.Stolen = r.Process.Supply.Cores, r.Process.Supply.Stolen
 	for _, c := range r.Complaints {
 		message.Complaints = append(message.Complaints, &wire.Complaint{
@@ -96,7 +97,7 @@ func ReportFrom(message *wire.Health) *Report {
 		report.Process.Cores = message.Cores
 	}
 	if message.MostCores > 0 && message.Stolen >= 0 && message.Stolen <= 1 {
-		report.Process.Supply = Supply{Cores: message.MostCores, Stolen: message.Stolen}
+		report.Process.Supply = Supply{Cores: message.MostCores, Stolen: message.Stolen, Short: message.Short}
 	}
 	if cause := Cause(message.Trouble); cause == Paused || cause == SlowToSend {
 		report.Trouble = cause

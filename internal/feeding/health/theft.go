@@ -27,6 +27,8 @@ const (
 type Supply struct {
 	// Cores is how many it may use, and Stolen the part of their time that the machine's host has lately taken.
 	Cores, Stolen float32
+	// Short: rows are waiting for the relay to take them in. It knows that seconds before its senders do, whose sockets hold as much.
+	Short bool
 }
 
 // trails reports whether theft has left a sibling some times as much CPU.
@@ -63,7 +65,7 @@ func (r *record) supply() Supply { return r.connection.Report.Process.Supply }
 
 // starvedBeside returns the evidence that a relay falls behind because its machine is robbed, while a sibling keeps up and is not.
 func (r *record) starvedBeside(witness *record) (Evidence, bool) {
-	fallsBehind := r.connection.failing() && !r.connection.Reading.Silent
+	fallsBehind := (r.supply().Short || r.connection.failing()) && !r.connection.Reading.Silent
 	keepsUp := witness.state != Sick && !witness.connection.failing() && witness.connection.Report.Trouble == Well
 	evidence := Evidence{Cause: Starved, Witness: witness.name, Stolen: r.supply().Stolen}
 	return evidence, fallsBehind && keepsUp && r.supply().trails(witness.supply(), standInCost)

@@ -36,6 +36,13 @@ func TestARobbedRelayLosesItsWorkInSecondsAndGetsItBackOnceItIsNotRobbed(t *test
 	c.expect(2)
 }
 
+func TestARobbedRelayThatKnowsItIsBehindLosesItsWorkBeforeItsSocketsAreFull(t *testing.T) {
+	c := newRobbedCourt(t, Supply{Cores: 5, Stolen: 0.6, Short: true}, Supply{Cores: 5})
+	c.a.Report = ReportFrom(c.a.Report.Message())
+	c.run(window + 2*tick)
+	c.expect(1, "a")
+}
+
 func TestTheWorkFollowsWhenTheOtherRelayIsRobbedInstead(t *testing.T) {
 	robbed, well := Supply{Cores: 5, Stolen: 0.6}, Supply{Cores: 5}
 	c := newRobbedCourt(t, robbed, well)
@@ -50,14 +57,14 @@ func TestTheftMovesNoWorkUnlessTheSiblingWouldDoBetter(t *testing.T) {
 		a, b       Supply
 		own, other Reading
 	}{
-		"it keeps up":                      {Supply{5, 0.6}, Supply{5, 0}, full, idle},
-		"the sibling is behind too":        {Supply{5, 0.6}, Supply{5, 0}, stalled, stalled},
-		"the sibling is robbed too":        {Supply{5, 0.6}, Supply{5, 0.45}, stalled, idle},
-		"the sibling has fewer cores":      {Supply{8, 0.5}, Supply{4, 0}, stalled, idle},
-		"the sibling has said nothing":     {Supply{5, 1}, Supply{}, stalled, idle},
-		"it loses too little":              {Supply{5, 0.3}, Supply{5, 0}, stalled, idle},
-		"it is only smaller":               {Supply{2, 0}, Supply{8, 0}, stalled, idle},
-		"its sender is what is being slow": {Supply{5, 0.6}, Supply{5, 0}, Reading{Stalled: true, SenderStalled: true}, idle},
+		"it keeps up":                      {Supply{Cores: 5, Stolen: 0.6}, Supply{Cores: 5}, full, idle},
+		"the sibling is behind too":        {Supply{Cores: 5, Stolen: 0.6}, Supply{Cores: 5}, stalled, stalled},
+		"the sibling is robbed too":        {Supply{Cores: 5, Stolen: 0.6}, Supply{Cores: 5, Stolen: 0.45}, stalled, idle},
+		"the sibling has fewer cores":      {Supply{Cores: 8, Stolen: 0.5}, Supply{Cores: 4}, stalled, idle},
+		"the sibling has said nothing":     {Supply{Cores: 5, Stolen: 1}, Supply{}, stalled, idle},
+		"it loses too little":              {Supply{Cores: 5, Stolen: 0.3}, Supply{Cores: 5}, stalled, idle},
+		"it is only smaller":               {Supply{Cores: 2}, Supply{Cores: 8}, stalled, idle},
+		"its sender is what is being slow": {Supply{Cores: 5, Stolen: 0.6}, Supply{Cores: 5}, Reading{Stalled: true, SenderStalled: true}, idle},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newRobbedCourt(t, each.a, each.b)

@@ -51,6 +51,11 @@ func (c *Conn) IntakeBehind(now time.Duration) {
 	}
 }
 
+// IsBehind reports whether the intake is behind.
+func (r *Ration) IsBehind(now time.Duration) bool {
+	return r != nil && int64(now) < r.behindUntil.Load()
+}
+
 // isStrained reports whether the intake has lately been behind.
 func (r *Ration) isStrained(now time.Duration) bool {
 	if r == nil {
@@ -62,7 +67,7 @@ func (r *Ration) isStrained(now time.Duration) bool {
 
 // admits reports whether a connection may catch up now. If it wants to, it is given a place or keeps its own, if that can be.
 func (r *Ration) admits(now time.Duration, c *Conn, wants bool) bool {
-	if r == nil || int64(now) >= r.behindUntil.Load() {
+	if !r.IsBehind(now) {
 		return true
 	}
 	r.mu.Lock()

@@ -185,7 +185,9 @@ func (n *Node) checkUp(now time.Duration, peers []*Peer) {
 		h.judge.Excuse(now + health.SymptomTimeout(n.options.Target)) // a sick sender sees its own faults in whichever relay it feeds
 	}
 	h.judge.Step(now, all.remoteRelays)
-	process := h.process.Load().Told(all.localRelays)
+	process := *h.process.Load()
+	process.Supply.Short = n.ration.IsBehind(now)
+	process = process.Told(all.localRelays)
 	h.neighbourhood.SetSlowdown(process.Slowdown)
 	h.neighbourhood.Observe(now, relays, all.localRelays)
 

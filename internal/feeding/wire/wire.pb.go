@@ -817,6 +817,7 @@ type Health struct {
 	Cores         float32                `protobuf:"fixed32,11,opt,name=cores,proto3" json:"cores,omitempty"`
 	MostCores     float32                `protobuf:"fixed32,12,opt,name=most_cores,json=mostCores,proto3" json:"most_cores,omitempty"`
 	Stolen        float32                `protobuf:"fixed32,13,opt,name=stolen,proto3" json:"stolen,omitempty"`
+	Short         bool                   `protobuf:"varint,14,opt,name=short,proto3" json:"short,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -933,6 +934,13 @@ func (x *Health) GetStolen() float32 {
 		return x.Stolen
 	}
 	return 0
+}
+
+func (x *Health) GetShort() bool {
+	if x != nil {
+		return x.Short
+	}
+	return false
 }
 
 type Complaint struct {
@@ -4347,7 +4355,7 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"PartsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xed\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x83\x03\n" +
 	"\x06Health\x12\x1a\n" +
 	"\bsiblings\x18\x01 \x03(\tR\bsiblings\x127\n" +
 	"\n" +
@@ -4364,7 +4372,8 @@ const file_wire_proto_rawDesc = "" +
 	"\x05cores\x18\v \x01(\x02R\x05cores\x12\x1d\n" +
 	"\n" +
 	"most_cores\x18\f \x01(\x02R\tmostCores\x12\x16\n" +
-	"\x06stolen\x18\r \x01(\x02R\x06stolenJ\x04\b\n" +
+	"\x06stolen\x18\r \x01(\x02R\x06stolen\x12\x14\n" +
+	"\x05short\x18\x0e \x01(\bR\x05shortJ\x04\b\n" +
 	"\x10\v\"\xa5\x01\n" +
 	"\tComplaint\x12\x14\n" +
 	"\x05relay\x18\x01 \x01(\tR\x05relay\x12\x10\n" +
