@@ -30,6 +30,7 @@ type checkup struct {
 	origin     *origin
 	recorder   fitness.Recorder
 	cpuMeter   cpu.Meter
+	theft      cpu.Theft
 	cpuUse     health.CPUUse
 	judge      *fitness.Judge
 	publishers clientSet
@@ -67,6 +68,7 @@ func (c *checkup) tick(now time.Duration, node *group.Node) {
 	vitals.Holders = holdersIn(cluster.WithImporters(c.origin.replica.Catalog()))
 	ran, waited := c.cpuMeter.Take()
 	vitals.Slowdown = c.cpuUse.Observe(now, ran, waited, runtime.GOMAXPROCS(0))
+	vitals.Stolen = c.theft.Take()
 	reports := node.FitnessOfOthers(now)
 	own := c.judge.Step(now, vitals, reports)
 	node.SetFitness(own)

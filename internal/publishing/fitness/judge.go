@@ -33,6 +33,8 @@ type Report struct {
 	Yielding bool `json:",omitempty"`
 	// Shed lists the groups that it leaves to the others while it is healthy, because its machine is slow.
 	Shed []int `json:",omitempty"`
+	// InReserve says that its machine seems well again, and that only its record keeps it from leading more.
+	InReserve bool `json:",omitempty"`
 	// Depositions counts the times that it has lately lost groups which it was not handing over.
 	Depositions int
 	// Stuck lists the relays that it feeds and may not be getting through to; see [RelaysToProbe].
@@ -105,7 +107,6 @@ func NewJudge(target time.Duration, log *slog.Logger) *Judge {
 		symptomTimeout: symptomTimeout, log: log, symptoms: map[string]*symptom{publishers: fewPublishers},
 		frontiers: frontiers{target: target, symptomTimeout: symptomTimeout, recoveringUntil: map[string]time.Duration{}},
 		slowPaths: slowPaths{symptomTimeout: symptomTimeout, paths: map[string]*slowPath{}},
-		shedding:  shedding{backoff: health.Backoff{First: symptomTimeout, Longest: longestBackoff * symptomTimeout}},
 		backoff:   health.Backoff{First: firstBackoff * symptomTimeout, Longest: longestBackoff * symptomTimeout},
 	}
 }
@@ -123,19 +124,19 @@ func (j *Judge) Step(now time.Duration, own Vitals, others map[string]*Report) *
 	}
 	switch inState := now - j.since; {
 	case j.state != Sick && hasSymptom:
-		j.evidence, j.wait = evidence, j.backoff.Next()
-		j.shedding.wasSlow = j.shedding.wasSlow || j.symptoms[slowMachine].Lasts()
-		j.move(now, Sick)
-		j.log.Warn("this node is sick, and hands its groups to the others", "evidence", evidence)
-	case j.state == Sick && !hasSymptom && j.backoffIsOver(inState, peers):
+		j.fallSick(now, evidence, j.symptoms[slowMachine].Lasts() || len(j.shedding.groups) > 0)
+	case j.state == Sick && !hasSymptom && j.backoffIsOver(inState, peers) && j.shedding.allowsTrial(now, own, peers):
 		j.move(now, OnTrial)
+		if j.shedding.wasSlow {
+			j.shedding.probation.triedAt = now
+		}
 		j.log.Info("this node shows no symptoms, and takes one group on trial")
 	case j.state == OnTrial && own.AwaitsGroup:
 		j.since = now // a node that is too far behind to be handed its group has proved nothing
 	case j.state == OnTrial && inState >= trialLength*j.symptomTimeout && j.isClear() && !j.slowPaths.yielding:
 		j.evidence, j.loneWitnessFrom = "", now+j.backoff.Longest
 		j.move(now, Healthy)
-		j.shedding.endTrial(now, own)
+		j.shedding.endTrial(own)
 		j.log.Info("this node has recovered, and takes its groups back")
 	case j.state == Healthy && inState >= j.backoff.First:
 		j.backoff.Reset()
@@ -143,9 +144,19 @@ func (j *Judge) Step(now time.Duration, own Vitals, others map[string]*Report) *
 	j.takeBack(now, own, peers)
 	j.report = &Report{
 		State: j.state, Evidence: j.evidence, Yielding: j.slowPaths.yielding, Shed: j.shedding.groups,
-		Depositions: len(j.depositions), Stuck: own.stuckRelays(), Vitals: own,
+		InReserve: !hasSymptom && j.shedding.isInReserve(now), Depositions: len(j.depositions), Stuck: own.stuckRelays(), Vitals: own,
 	}
 	return j.report
+}
+
+func (j *Judge) fallSick(now time.Duration, evidence string, isSlow bool) {
+	j.evidence, j.wait = evidence, j.backoff.Next()
+	if isSlow {
+		j.shedding.wasSlow = true
+		j.shedding.probation.begin(now)
+	}
+	j.move(now, Sick)
+	j.log.Warn("this node is sick, and hands its groups to the others", "evidence", evidence)
 }
 
 func inOrder(reports map[string]*Report) (peers []*Report) {

@@ -1,7 +1,7 @@
 package fitness
 
 // A slow machine can usually lead some groups. So it gives up one at a time, until its publishes no longer queue,
-// and takes them back one at a time once it is quick again. It is sick only if it stays slow with none, or nobody takes them.
+// and takes them back one at a time once it has served its [probation]. It is sick only if it stays slow with none, or nobody takes them.
 //
 // Every second of waiting adds to the queue, so this looks four times as often as the judge. The other nodes' reports could then be
 // older than a burst that has hit all alike. So a node whose publishes begin to queue says so at once, and sheds no sooner than the next glance.
@@ -9,8 +9,6 @@ package fitness
 import (
 	"slices"
 	"time"
-
-	"github.com/larkfeed/freshet/internal/feeding/health"
 )
 
 const (
@@ -20,7 +18,7 @@ const (
 	// glancesToShed in a row must have found such waits, for each group that goes. That gives the last one time to move.
 	glancesToShed = 2
 	// returnEvery lets a group that has come back show whether it is one too many.
-	returnEvery = 3 * time.Second
+	returnEvery = 5 * time.Second
 )
 
 // shedding is which groups a healthy node leaves to the others, for being slow.
@@ -36,11 +34,9 @@ type shedding struct {
 	// isQueueing says that the last glance found publishes to queue at all.
 	isQueueing bool
 
-	// returnAt is when a group comes back, unless the node is slow until then. It is wait after that was last so.
-	returnAt, wait time.Duration
-	backoff        health.Backoff
-	// returnedAt is when one last came back, or zero if one has gone since.
-	returnedAt time.Duration
+	probation probation
+	// nextReturnAt is the earliest time for another group to come back.
+	nextReturnAt time.Duration
 	// wasSlow says that the node has been found sick for its speed, and has not recovered since.
 	wasSlow bool
 }
@@ -82,53 +78,86 @@ func (j *Judge) Glance(now time.Duration, sample Sample, others func() map[strin
 		if s.strained >= glancesToShed {
 			own.Pace.Speed = present.paceSince(s.calm).Speed
 		}
-		isUrgent = j.shedIfSlow(now, own, sample.Groups, inOrder(others())) || isUrgent
-		fresh.Shed = s.groups
+		isUrgent = j.shedIfSlow(now, own, sample, inOrder(others())) || isUrgent
+		fresh.State, fresh.Evidence, fresh.Shed = j.state, j.evidence, s.groups
+		fresh.InReserve = fresh.InReserve && s.isInReserve(now)
 	}
 	j.report = &fresh
 	return j.report, isUrgent
 }
 
-// shedIfSlow gives up the last of the groups that the node leads, so that group 0, which has other duties, goes last.
-func (j *Judge) shedIfSlow(now time.Duration, own Vitals, led []int, peers []*Report) bool {
+// shedIfSlow gives up one group, or ends a trial that shows the machine to be as slow as before.
+func (j *Judge) shedIfSlow(now time.Duration, own Vitals, sample Sample, peers []*Report) bool {
 	s := &j.shedding
-	kept := slices.DeleteFunc(slices.Clone(led), func(group int) bool { return slices.Contains(s.groups, group) })
-	if j.state != Healthy || len(kept) == 0 || j.slowness.examine(own, peers).severity <= 0 {
+	group, found := s.nextToGo(sample)
+	isRelapse := j.state == OnTrial && s.wasSlow
+	if !isRelapse && (j.state != Healthy || !found) || j.slowness.examine(own, peers).severity <= 0 {
 		return false
 	}
-	if s.wait == 0 || s.returnedAt != 0 {
-		s.wait, s.returnedAt = s.backoff.Next(), 0
-	}
-	group := slices.Max(kept)
-	s.groups, s.returnAt = append(slices.Clip(s.groups), group), now+s.wait
 	s.calm, s.strained, s.shedAt = s.glanced, 0, now
-	j.log.Warn("this node's machine is slow, and it hands one group to another", "group", group, "evidence", j.slowness.evidence)
+	if isRelapse {
+		j.fallSick(now, j.slowness.evidence, true)
+		return true
+	}
+	s.probation.begin(now)
+	s.groups = append(slices.Clip(s.groups), group)
+	j.log.Warn("this node's machine is slow, and it hands one group to another", "group", group, "evidence", j.slowness.evidence, "probation", s.probation.length.Round(time.Second))
 	return true
 }
 
+// nextToGo prefers a group that a sound machine can take. Of those it picks the last, so that group 0, which has other duties, stays longest.
+func (s *shedding) nextToGo(sample Sample) (group int, found bool) {
+	kept := without(sample.Groups, s.groups)
+	if movable := without(kept, sample.Heirless); len(movable) > 0 {
+		kept = movable
+	}
+	if len(kept) == 0 {
+		return 0, false
+	}
+	return slices.Max(kept), true
+}
+
+func without(groups, others []int) []int {
+	return slices.DeleteFunc(slices.Clone(groups), func(group int) bool { return slices.Contains(others, group) })
+}
+
+// allowsTrial reports whether a sick node has served its probation, if it is sick for its speed.
+func (s *shedding) allowsTrial(now time.Duration, own Vitals, peers []*Report) bool {
+	isAllowed := func(group int) bool { return s.probation.allows(now, group, peers) }
+	return !s.wasSlow || now >= s.probation.endsAt || slices.ContainsFunc(own.Awaited, isAllowed)
+}
+
+func (s *shedding) isInReserve(now time.Duration) bool {
+	return (len(s.groups) > 0 || s.wasSlow) && now-s.probation.slowAt >= leastProbation
+}
+
 // endTrial leaves to the others the groups that a node has yet to lead, if its machine was slow. They then come back one at a time.
-func (s *shedding) endTrial(now time.Duration, own Vitals) {
+func (s *shedding) endTrial(own Vitals) {
 	if s.wasSlow {
-		s.groups, s.returnAt = own.Awaited, now
-		s.wait, s.wasSlow = max(s.wait, s.backoff.First), false
+		s.groups, s.wasSlow = own.Awaited, false
 	}
 }
 
 // takeBack follows each step of the judge.
 func (j *Judge) takeBack(now time.Duration, own Vitals, peers []*Report) {
-	switch s := &j.shedding; {
-	case j.state != Healthy:
+	s := &j.shedding
+	if j.state != Healthy {
 		s.groups = nil // it leads none, and a trial decides when it does again
-	case len(s.groups) == 0:
-		if now-s.returnedAt > s.backoff.Longest {
-			s.backoff.Reset()
+	}
+	if len(s.groups) == 0 && !s.wasSlow {
+		return
+	}
+	if j.slowness.examineAgain(own, peers).severity > 0 {
+		s.probation.prolong(now)
+		return
+	}
+	for i, group := range slices.Backward(s.groups) {
+		if now >= s.nextReturnAt && s.probation.allows(now, group, peers) {
+			j.log.Info("this node keeps up again, and takes one group back", "group", group, "early", now < s.probation.endsAt)
+			s.groups = slices.Delete(slices.Clone(s.groups), i, i+1)
+			s.nextReturnAt, s.probation.triedAt = now+returnEvery, now
+			return
 		}
-	case j.slowness.examineAgain(own, peers).severity > 0:
-		s.returnAt = now + s.wait
-	case now >= s.returnAt:
-		last := len(s.groups) - 1
-		j.log.Info("this node keeps up again, and takes one group back", "group", s.groups[last])
-		s.groups, s.returnAt, s.returnedAt = s.groups[:last], now+returnEvery, now
 	}
 }
 

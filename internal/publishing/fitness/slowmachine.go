@@ -71,12 +71,30 @@ const (
 	lighterLoad = 0.6
 )
 
-// HasLessRoomThan reports whether one node is known to be clearly busier than another, for a slower machine or for more groups. Either report may be nil.
+// IsSuspect reports whether a node's machine is slow or has lately been, so that it is the last to be given another's group. The report may be nil.
+func (r *Report) IsSuspect() bool {
+	return r != nil && (r.carriesLess() || r.Vitals.isRobbedBeside(Vitals{}, muchSlower))
+}
+
+// busier is less than what one more group adds to a node that leads three.
+const busier = 1.1
+
+// HasLessRoomThan reports whether one node is known to be a worse heir than another: it alone is suspect,
+// or else it is clearly busier, for a slower machine or for more groups. Either report may be nil.
 func (r *Report) HasLessRoomThan(other *Report) bool {
-	if r == nil || other == nil || r.Vitals.Pace.Speed == 0 || other.Vitals.Pace.Speed == 0 {
+	switch {
+	case r == nil || other == nil:
 		return false
+	case r.IsSuspect() != other.IsSuspect():
+		return r.IsSuspect()
 	}
-	return r.Vitals.Pace.effort() >= slower*other.Vitals.Pace.effort()
+	return r.Vitals.Pace.Speed > 0 && other.Vitals.Pace.Speed > 0 && r.Vitals.Pace.effort() >= busier*other.Vitals.Pace.effort()
+}
+
+// isRobbedBeside reports whether a machine's host alone makes it so many times as slow as another.
+// Unlike its speed, that does not depend on how many groups it leads, nor on whether its work fits in a time slice.
+func (v Vitals) isRobbedBeside(other Vitals, times float64) bool {
+	return 1-other.Stolen >= times*(1-v.Stolen)
 }
 
 // effort is in proportion to how busy a node is. A byte costs its leader about twice what it costs a follower.
@@ -104,7 +122,7 @@ func (s *slowness) examine(own Vitals, peers []*Report) finding {
 	if usual.Slowdown.IsSevere() && isOverloaded(own, peers) {
 		limit *= slowerAmongOverloaded
 	}
-	isSlow := usual.Pace.Speed >= limit*own.Pace.Speed
+	isSlow := usual.Pace.Speed >= limit*own.Pace.Speed || own.isRobbedBeside(usual, muchSlower)
 	queues := own.Pace.Publish > max(harmlessPublish, queueing*usual.Pace.Publish)
 	if !isSlow || !queues {
 		return absent
@@ -112,6 +130,9 @@ func (s *slowness) examine(own Vitals, peers []*Report) finding {
 	s.outdoneBy = usual.Pace
 	s.evidence = fmt.Sprintf("its machine is slow: the same work took %.1f times as long as on the other origin nodes, and publishes queued for it",
 		usual.Pace.Speed/own.Pace.Speed)
+	if own.isRobbedBeside(usual, slower) {
+		s.evidence += fmt.Sprintf("; its host took %.0f%% of its time, against %.0f%%", 100*own.Stolen, 100*usual.Stolen)
+	}
 	return finding{health.Present, s.evidence}
 }
 
@@ -125,17 +146,18 @@ func (s *slowness) examineAgain(own Vitals, peers []*Report) finding {
 	isSlow := s.outdoneBy.Speed >= slower*own.Pace.Speed
 	// What little work it has now may fit in a time slice, and look quick, on cores that other programs keep busy.
 	waitsForCores := own.Slowdown >= muchSlower*max(usual.Slowdown, 1)
-	if !isSlow && !waitsForCores {
+	if !isSlow && !waitsForCores && !own.isRobbedBeside(usual, slower) {
 		return absent
 	}
 	return finding{health.Present, s.evidence}
 }
 
 // manyAreUnwell reports whether over a third of the peers have given up their groups. The rest can then spare no more.
+// Those that only serve a probation do not count, since they come back as soon as they are needed.
 func manyAreUnwell(peers []*Report) bool {
 	unwell := 0
 	for _, peer := range peers {
-		if peer.carriesLess() {
+		if peer.carriesLess() && !peer.InReserve {
 			unwell++
 		}
 	}
@@ -159,6 +181,7 @@ func usualVitals(peers []*Report) (usual Vitals, known bool) {
 		Speed:   median(leaders, func(v Vitals) float64 { return v.Pace.Speed }),
 	}
 	usual.Share = median(leaders, func(v Vitals) float64 { return v.Share })
+	usual.Stolen = median(leaders, func(v Vitals) float64 { return v.Stolen })
 	usual.Slowdown = median(leaders, func(v Vitals) health.Slowdown { return v.Slowdown })
 	return usual, true
 }

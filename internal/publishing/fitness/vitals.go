@@ -13,6 +13,8 @@ type Vitals struct {
 	Running float64
 	// Slowdown says how short of CPU it is. The [Recorder] leaves it to its caller.
 	Slowdown health.Slowdown
+	// Stolen is the part of the time for which its machine wanted cores that its host gave to others. The [Recorder] leaves it to its caller.
+	Stolen float64 `json:",omitempty"`
 	// Disk, Commit and Follow are the means of a [Sample]'s. Follow is zero while the node is catching up.
 	Disk, Commit, Follow time.Duration
 	// Pace is how quickly it has worked.
@@ -84,6 +86,8 @@ type Sample struct {
 	// Groups lists those that it leads, and has had time to start feeding. Share is their part of all groups.
 	Groups []int
 	Share  float64
+	// Heirless lists the groups that it leads, and that no other member could take which is fit and has a sound machine.
+	Heirless []int
 	// LedShare also counts those that it has only just begun to lead.
 	LedShare float64
 }

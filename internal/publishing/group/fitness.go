@@ -92,6 +92,14 @@ func (l *leadership) isFitVoter(now time.Duration, s seat) bool {
 	return s.Voter && l.member.seated(now, s.Node) && !l.member.answers[s.Node].Unfit
 }
 
+// hasSoundHeir reports whether some fit voter's machine has not lately been slow.
+func (l *leadership) hasSoundHeir(now time.Duration) bool {
+	m := l.member
+	return slices.ContainsFunc(m.membership.Seats[:], func(s seat) bool {
+		return l.isFitVoter(now, s) && !m.node.othersFitness[s.Node].report.IsSuspect()
+	})
+}
+
 // hasBetterSuccessor reports whether a fit voter has clearly more room for the group than the one in some seat.
 func (l *leadership) hasBetterSuccessor(now time.Duration, place int) bool {
 	m := l.member
@@ -178,6 +186,9 @@ func (n *Node) Sample(now time.Duration) fitness.Sample {
 		case m == nil || m.phase != running || m.admission == silent:
 		case m.leadership != nil:
 			sample.Commit = max(sample.Commit, m.leadership.commitWait(now))
+			if !m.leadership.hasSoundHeir(now) {
+				sample.Heirless = append(sample.Heirless, g.number)
+			}
 			sample.LedShare += 1 / float64(len(n.groups))
 			if now-m.leadership.began > rampUp {
 				sample.Groups = append(sample.Groups, g.number)
