@@ -29,11 +29,19 @@ func IsOvertaken(err error) bool {
 // backoff is exponential, with jitter, so that callers which failed together do not come back together.
 type backoff struct {
 	ceiling, failedAt time.Duration
+	// mayLackClock says that the leader has yet to refuse a call.
+	mayLackClock bool
 }
+
+// meetLeader forgets the failures of another leader.
+func (b *backoff) meetLeader() { *b = backoff{mayLackClock: true} }
 
 // pause returns how long to wait after a call has failed.
 func (b *backoff) pause(now time.Duration, err error) time.Duration {
-	if IsOvertaken(err) {
+	// A new leader refuses rows that are dated by the last one's clock, and gives its own with that refusal.
+	lackedClock := b.mayLackClock && status.Code(err) == codes.Aborted
+	b.mayLackClock = false
+	if lackedClock || IsOvertaken(err) {
 		return 0
 	}
 	if status.Code(err) == codes.ResourceExhausted {

@@ -47,3 +47,18 @@ func TestPausesGrowWithJitterAndStartAgainAfterACalm(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyANewLeadersFirstRefusalOfTheClockIsRetriedAtOnce(t *testing.T) {
+	var b backoff
+	gone, expired := status.Error(codes.Unavailable, ""), status.Error(codes.Aborted, "")
+	for range 5 {
+		b.pause(0, gone)
+	}
+	b.meetLeader()
+	if first, second := b.pause(0, expired), b.pause(0, expired); first != 0 || second == 0 || second > firstPause {
+		t.Errorf("it paused for %v, and then for %v", first, second)
+	}
+	if b.meetLeader(); b.pause(0, status.Error(codes.ResourceExhausted, "")) == 0 {
+		t.Error("it did not pause for an overloaded leader")
+	}
+}

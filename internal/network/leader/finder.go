@@ -111,9 +111,14 @@ func (f *Finder) DoPublish(ctx context.Context, group int, call func(context.Con
 func (f *Finder) do(ctx context.Context, to route, call func(context.Context, *grpc.ClientConn) error) error {
 	group := to.group
 	var retries backoff
+	var last *term
 	var refusal error // the last that a node gave, since ctx may end in the middle of an attempt, which then says nothing
 	for {
 		term := f.current(to)
+		if term != last {
+			last = term
+			retries.meetLeader()
+		}
 		var err error
 		var pause <-chan time.Time // with no leader there is none: the end of the term wakes the call
 		if term.connection == nil {

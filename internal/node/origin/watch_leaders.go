@@ -112,15 +112,35 @@ func (o *origin) leadership() (terms map[uint32]uint64, grids map[string]grid.Gr
 }
 
 // pollLeadership wakes the watchers when this node's leadership changes. If each looked for itself, thousands of idle ones would take whole cores.
+//
+// Publishes stand still from the start of a handover until their trainers hear of the new leader. So that news does not wait for a tick.
 func (o *origin) pollLeadership(ctx context.Context) {
 	var lastTerms map[uint32]uint64
 	var lastGrids map[string]grid.Grid
-	for range clock.Ticks(ctx, group.TickEvery) {
+	tick, elected := time.NewTimer(0), o.elected.next()
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+			tick.Reset(clock.UntilTick(group.TickEvery))
+		case <-elected:
+			elected = o.elected.next()
+			o.groups.Do(o.followTerms)
+		}
 		if terms, grids := o.leadership(); !maps.Equal(terms, lastTerms) || !maps.Equal(grids, lastGrids) {
 			lastTerms, lastGrids = terms, grids
 			o.leadershipChanged.ring()
 		}
 	}
+}
+
+// followTerms runs under the node's lock.
+func (o *origin) followTerms(node *group.Node, now time.Duration) {
+	terms := node.Terms()
+	o.terms.Store(&terms)
+	o.intake.FollowTerms(now, terms)
 }
 
 // bell wakes all who wait for it. Its zero value is ready, and it is safe for concurrent use.

@@ -62,6 +62,9 @@ func (m *member) takeLead(now time.Duration) {
 	m.leadership.clock.look(m.node.options.Wall())
 	m.log.Info("leading", "term", m.hard.Term)
 	m.rowCheck.tellUnverified()
+	if tell := m.node.options.Elected; tell != nil {
+		tell()
+	}
 }
 
 func (m *member) abdicate() {

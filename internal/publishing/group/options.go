@@ -93,6 +93,8 @@ type Options struct {
 	Quarantine func(now time.Duration, state QuarantinedState) error
 	// CheckedChanged, if set, is called as soon as Node.Checked changes for a group. It must not call the node.
 	CheckedChanged func(group int, checked bool)
+	// Elected, if set, is called as soon as the node begins to lead a group. It must not call the node, nor block.
+	Elected func()
 	// HeardClock, if set, is called for each answer of another node. It must not call the node.
 	HeardClock func(now time.Duration, reading ClockReading)
 	// Wall reads the wall clock. No promise of this package rests on it.
