@@ -15,7 +15,8 @@ const (
 	glanceEvery = interval / 4
 	// shedPublish is the wait from which a group is worth a change of leader.
 	shedPublish = 150 * time.Millisecond
-	// glancesToShed in a row must have found such waits, for each group that goes. That gives the last one time to move.
+	// glancesToShed in a row must have found a queue, for each group that goes. That gives the last one time to move.
+	// One is enough if a group has just gone, and the queue grows all the same.
 	glancesToShed = 2
 	// returnEvery lets a group that has come back show whether it is one too many.
 	returnEvery = 5 * time.Second
@@ -26,13 +27,13 @@ type shedding struct {
 	// groups are in the order in which they went. The slice is shared with reports, and never changed.
 	groups []int
 
-	// glanced is the last glance, and calm the last before those that found long waits, of which there have been strained.
+	// glanced is the last glance, and calm the last before those that found a queue, of which there have been strained.
 	glanced, calm moment
 	strained      int
 	// shedAt is when a group last went.
 	shedAt time.Duration
-	// isQueueing says that the last glance found publishes to queue at all.
-	isQueueing bool
+	// waited is how long the last glance found publishes to take.
+	waited time.Duration
 
 	probation probation
 	// nextReturnAt is the earliest time for another group to come back.
@@ -55,27 +56,31 @@ func (j *Judge) Glance(now time.Duration, sample Sample, others func() map[strin
 	if now-s.glanced.at < glanceEvery {
 		return nil, false
 	}
-	pace, wasQueueing := present.paceSince(s.glanced), s.isQueueing
+	pace, previous, before := present.paceSince(s.glanced), s.glanced, s.waited
 	if pace.Publish == 0 && s.strained > 0 && now-s.glanced.at < interval {
 		return nil, false // a slow node may finish nothing in so short a time
 	}
-	s.glanced, s.isQueueing = present, pace.Publish > harmlessPublish
-	if s.strained++; pace.Publish <= shedPublish {
+	worsensAfterShedding := s.shedAt == s.glanced.at && pace.Publish > before
+	s.glanced, s.waited = present, pace.Publish
+	if s.strained++; pace.Publish <= harmlessPublish {
 		s.calm, s.strained = present, 0
+	} else if pace.Publish <= shedPublish {
+		s.calm, s.strained = previous, 1 // or a long stretch of short waits would hide that the machine has just slowed down
 	}
-	if j.report == nil || !s.isQueueing {
+	if j.report == nil || s.strained == 0 {
 		return nil, false
 	}
 	fresh := *j.report
 	fresh.Vitals.Pace.Publish = pace.Publish
-	isUrgent = !wasQueueing
+	isUrgent = before <= harmlessPublish
+	isPressed := pace.Publish > shedPublish && (s.strained >= glancesToShed || worsensAfterShedding)
 	// Shorter waits count too once they begin to add up to a verdict, which would move all its groups at once.
 	symptom := j.symptoms[slowMachine]
 	nearsVerdict := symptom != nil && symptom.Level() > 0 && now-s.shedAt >= interval
-	if s.strained >= glancesToShed || nearsVerdict {
+	if isPressed || nearsVerdict {
 		own := fresh.Vitals
 		own.Share = max(sample.LedShare, own.Share)
-		if s.strained >= glancesToShed {
+		if isPressed {
 			own.Pace.Speed = present.paceSince(s.calm).Speed
 		}
 		isUrgent = j.shedIfSlow(now, own, sample, inOrder(others())) || isUrgent

@@ -26,6 +26,8 @@ type shedder struct {
 	// queuesOutside has publishes wait before they are proposed.
 	queuesOutside bool
 	slowdown      health.Slowdown
+	stolen        float64
+	heirless      []int
 	peer          fitness.Vitals
 	// shedAt and returnedAt have the time of each move, and wasSick says that there has been a verdict.
 	shedAt, returnedAt []time.Duration
@@ -78,7 +80,7 @@ func (s *shedder) run(span time.Duration) {
 		s.work.Published += int64(len(led))
 		s.work.Publishing += time.Duration(len(led)) * wait
 		share := float64(len(led)) / allGroups
-		sample := fitness.Sample{InTouch: true, Commit: wait, Groups: led, Share: share, LedShare: share, Work: s.work}
+		sample := fitness.Sample{InTouch: true, Commit: wait, Groups: led, Share: share, LedShare: share, Work: s.work, Heirless: s.heirless}
 		sample.Awaited = slices.DeleteFunc([]int{0, 4, 8, 12}, func(group int) bool { return !s.leavesToOthers(group) })
 		s.recorder.Add(s.now, sample)
 		if report, _ := s.judge.Glance(s.now, sample, s.peers); report != nil {
@@ -86,7 +88,7 @@ func (s *shedder) run(span time.Duration) {
 		}
 		if s.recorder.Due() {
 			vitals := s.recorder.Take(nil, nil, 0)
-			vitals.Slowdown = s.slowdown
+			vitals.Slowdown, vitals.Stolen = s.slowdown, s.stolen
 			s.adopt(s.judge.Step(s.now, vitals, s.peers()))
 		}
 	}

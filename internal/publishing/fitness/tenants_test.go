@@ -3,6 +3,7 @@ package fitness_test
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -177,6 +178,26 @@ func (c *cloud) measure(span time.Duration) (p99 time.Duration, late float64) {
 	slices.Sort(c.batches)
 	inTime, _ := slices.BinarySearch(c.batches, 250*time.Millisecond)
 	return c.batches[len(c.batches)*99/100], 1 - float64(inTime)/float64(len(c.batches))
+}
+
+func TestMachinesThatAreRobbedAgainAndAgainDelayFewBatchesAndLeadOnceThatEnds(t *testing.T) {
+	for _, hidden := range []bool{false, true} {
+		c := newCloud(24, 12*time.Second, 0)
+		c.hidesTheft = hidden
+		c.run(time.Minute)
+		if p99, _ := c.measure(10 * time.Minute); p99 > 250*time.Millisecond {
+			t.Errorf("the p99 is %v; the theft is hidden: %t", p99, hidden)
+		}
+		for _, m := range c.machines {
+			m.stolen, m.calmLasts = 0, math.MaxInt64
+		}
+		c.run(16 * time.Minute)
+		for _, m := range c.machines {
+			if len(m.led) != groupsEach || m.report.State != healthy {
+				t.Errorf("%s leads %v, and says %+v", m.name, m.led, m.report)
+			}
+		}
+	}
 }
 
 // BenchmarkRobbedMachines reports the means of three clouds, over five minutes after the first.
