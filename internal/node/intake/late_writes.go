@@ -42,7 +42,7 @@ type gate struct {
 	tenure atomic.Pointer[tenure]
 }
 
-// FollowTerms must be called at each tick, under the node's lock, with the terms of the groups that it leads.
+// FollowTerms must be called at each tick, and may be between them, under the node's lock, with the terms of the groups that it leads.
 func (s *Service) FollowTerms(now time.Duration, terms map[uint32]uint64) {
 	for number := range s.gates {
 		current := &s.gates[number].tenure

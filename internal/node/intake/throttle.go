@@ -2,6 +2,7 @@ package intake
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,6 +28,8 @@ const (
 // throttle is a token bucket for the bytes of messages with rows.
 type throttle struct {
 	room *room
+	// liftedAt is when a group was gained, or zero once adjust has acted on that.
+	liftedAt atomic.Int64
 	// These belong to adjust. rate is in bytes a second, or +Inf. It last fell at slowedAt.
 	rate                 float64
 	adjustedAt, slowedAt time.Duration
@@ -38,6 +41,9 @@ func newThrottle() *throttle { return &throttle{room: newRoom(unthrottled), rate
 
 // adjust is called by one goroutine, at each tick. recentRate is how many bytes a second the node has lately got through.
 func (t *throttle) adjust(now time.Duration, recentRate float64, feedsLackCPU bool) {
+	if liftedAt := time.Duration(t.liftedAt.Swap(0)); liftedAt != 0 {
+		t.rate, t.slowFrom = math.Inf(1), liftedAt+settlingTime
+	}
 	if hasLatelySlowed := t.slowedAt > 0 && now-t.slowedAt < settlingTime; !feedsLackCPU && !hasLatelySlowed {
 		t.slowFrom = max(t.slowFrom, now+throttleAfter)
 	}
@@ -62,5 +68,5 @@ func (t *throttle) adjust(now time.Duration, recentRate float64, feedsLackCPU bo
 	t.room.give(int64(most - free))
 }
 
-// lift follows the gain of a group. It is called by the goroutine that calls adjust.
-func (t *throttle) lift(now time.Duration) { t.rate, t.slowFrom = math.Inf(1), now+settlingTime }
+// lift follows the gain of a group. Any goroutine may call it.
+func (t *throttle) lift(now time.Duration) { t.liftedAt.Store(int64(max(now, 1))) }
