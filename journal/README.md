@@ -148,6 +148,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An overloaded origin takes rows last](taking-rows-last.md)
 - [An origin that does not collapse](an-origin-that-does-not-collapse.md)
 - [Slow machines among many](slow-machines-among-many.md)
+- [Remembering slow machines](remembering-slow-machines.md)
 - [A thousand tables, and a relay's restart](many-tables-and-quick-restarts.md)
 - [What the origin holds beside its rows](the-origins-memory.md)
 - [What an idle host costs](two-thousand-hosts.md)
