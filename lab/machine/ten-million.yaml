@@ -1,13 +1,16 @@
 # For separate machines: see docs/separate-machines.md. The faults are the operator's to make.
-# A shard changes as fast as one of 24 does at 3 TB.
-about: 10 million rows a second. Steady state, and then an origin leader and a relay lose power.
+# This is 44% of twenty-three-million.yaml, in four regions. A trainer, a group and a shard have about the load that they have there.
+about: 10 million rows a second from 448 trainers. Steady state, and then an origin leader and a relay lose power.
 size: 20GB
 speed: 66
+real_write_rate: 10_100_000
+trainers: 448
+publish_every: 1s real
 precision: auto
 rtt: 80ms
 origins: 60
-groups: 240
-partitions: 240
+groups: 180
+partitions: 180
 shards: 10
 wide_shard: 4
 bound: 60s real

@@ -1,10 +1,12 @@
 package slice
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -14,6 +16,7 @@ import (
 	"github.com/larkfeed/freshet/lab/cluster"
 	"github.com/larkfeed/freshet/lab/machine"
 	"github.com/larkfeed/freshet/lab/network"
+	"github.com/larkfeed/freshet/lab/stage"
 	"github.com/larkfeed/freshet/lab/tally"
 	"github.com/larkfeed/freshet/lab/workload"
 )
@@ -78,5 +81,28 @@ func driveTwoSlices(t *testing.T, plan machine.Plan) {
 		if o.Result.ViolationCount() > 0 || o.Result.RowsPublished == 0 || o.Result.Numbers(0, tally.Forever).RowsLookedUp == 0 {
 			t.Errorf("slice %d published %d rows, with violations %v", o.Index, o.Result.RowsPublished, o.Result.Violations)
 		}
+	}
+}
+
+func TestASliceThatIsStoppedLeavesItsFiguresAsAFailure(t *testing.T) {
+	plan := startCluster(t, "exact")
+	plan.Scenario = writeFile(t, "long.yaml", strings.Replace(fmt.Sprintf(small, "exact"), "4s", "1h", 1))
+	ctx, stop := context.WithCancel(t.Context())
+	d, ended := &Drive{Plan: plan}, make(chan error, 1)
+	start := must(plan.AwaitStart(ctx))
+	go func() { ended <- d.Run(ctx) }()
+	// The load's calls may come after the start too, but model time stands still for them.
+	isTraining := func(c stage.Call) bool { return c.Waited > 0 }
+	for len(ended) == 0 && !slices.ContainsFunc(d.calls.Since(start), isTraining) {
+		time.Sleep(50 * time.Millisecond)
+	}
+	stop()
+	cause := <-ended
+	outcomes, _, err := readFolder(plan.Out)
+	if err != nil || len(outcomes) != 1 {
+		t.Fatalf("the slice ended with %v, and left %d results: %v", cause, len(outcomes), err)
+	}
+	if o := outcomes[0]; cause == nil || o.verdict() == nil || len(o.Calls) == 0 {
+		t.Errorf("the slice ended with %v, and left %d calls and the verdict %v", cause, len(o.Calls), o.verdict())
 	}
 }

@@ -191,3 +191,23 @@ func TestDeliveryCountsFromTheAcknowledgement(t *testing.T) {
 		t.Errorf("the worst staleness is %g, want the wait for the origin in it too", numbers.WorstStaleness)
 	}
 }
+
+func TestACrowdOffersTheRateThatItIsGiven(t *testing.T) {
+	const rate = 2000 // four times the workload's own
+	result := play(t, small, func(r *rig) {
+		r.inCrowd()
+		r.options.WriteRate = rate
+	})
+	if offered := result.Writes.Between(time.Second, realLength).OfferedRate(); math.Abs(offered/rate-1) > 0.03 {
+		t.Errorf("%.0f rows were offered in a second; want %d", offered, rate)
+	}
+}
+
+func TestTheOriginIsAuditedWholeWhateverItsPartitions(t *testing.T) {
+	checked := func(partitions int) int64 {
+		return play(t, small, func(r *rig) { r.options.Partitions = partitions }).RowsChecked
+	}
+	if one, many := checked(0), checked(7); one != many {
+		t.Errorf("%d rows were checked with seven partitions, and %d with one", many, one)
+	}
+}
