@@ -75,9 +75,9 @@ func catchingUpOnBusyCores(r, witness *record) bool {
 	return max(r.lastReady, witness.lastReady) < r.lastWell && r.slowdown().SharedWith(witness.slowdown())
 }
 
-// busyBeside reports whether a relay is short of CPU only because of its work; see [Process.BusyBeside].
+// busyBeside reports whether a relay is short of CPU only because of its work (see [Process.BusyBeside]), or of a theft that the witness suffers too.
 func (r *record) busyBeside(witness *record) bool {
-	return r.connection.Report.Process.BusyBeside(witness.connection.Report.Process)
+	return r.connection.Report.Process.BusyBeside(witness.connection.Report.Process) || r.supply().robbedLike(witness.supply())
 }
 
 func (r *record) slowdown() Slowdown { return r.connection.Report.Process.Slowdown }

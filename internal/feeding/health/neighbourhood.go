@@ -15,8 +15,9 @@ type Neighbourhood struct {
 	// longestQueue is the wait in a socket that is not held against a relay whose rows do not pile up.
 	longestQueue time.Duration
 	relays       map[string]*neighbour
-	// slowdown is the node's own, if it is a relay.
+	// slowdown and supply are the node's own, if it is a relay.
 	slowdown Slowdown
+	supply   Supply
 	// Until ownLimitUntil the node's own network or CPU is taken to be why rows come slowly. That outlasts its sign by ownLimitFor.
 	ownLimitUntil, ownLimitFor time.Duration
 }
@@ -45,6 +46,9 @@ func NewNeighbourhood(target time.Duration) *Neighbourhood {
 // SetSlowdown says how short of CPU the node itself is.
 func (n *Neighbourhood) SetSlowdown(slowdown Slowdown) { n.slowdown = slowdown }
 
+// SetSupply says how much CPU the node's own machine leaves it.
+func (n *Neighbourhood) SetSupply(supply Supply) { n.supply = supply }
+
 // Observe takes the names of the relays that hold the node's partitions, apart from
 // the node itself, and the connections that it has to its region's relays.
 func (n *Neighbourhood) Observe(now time.Duration, names []string, connections []Peer) {
@@ -55,6 +59,9 @@ func (n *Neighbourhood) Observe(now time.Duration, names []string, connections [
 		if relay == nil || connection != nil && connection.Incarnation != relay.incarnation {
 			relay = n.newNeighbour(connection) // one that has restarted begins with a clean record
 			n.relays[name] = relay
+		}
+		if connection != nil && connection.Report != nil && n.supply.robbedLike(connection.Report.Process.Supply) {
+			connection = new(connection.withoutLateness())
 		}
 		relay.observe(now, connection, connection != nil && n.stalled(connection), now < n.ownLimitUntil)
 	}

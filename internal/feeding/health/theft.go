@@ -36,6 +36,16 @@ func (s Supply) trails(sibling Supply, times float32) bool {
 	return s.Stolen >= leastTheft && s.Stolen > sibling.Stolen && sibling.Cores*(1-sibling.Stolen) >= times*s.Cores*(1-s.Stolen) && sibling.Cores > 0
 }
 
+// robbedLike reports whether two relays are both robbed. Rows between them are then late through the fault of neither,
+// and whichever has the work is slow. Only [record.starvedBeside] can tell that a move would help.
+func (s Supply) robbedLike(sibling Supply) bool { return min(s.Stolen, sibling.Stolen) >= leastTheft }
+
+// withoutLateness returns a connection as it would read if its rows were on time. One on which nothing moves is still stalled.
+func (p Peer) withoutLateness() Peer {
+	p.FallingBehind, p.Reading.Stalled = false, p.Reading.Stalled && p.Reading.Queued == 0
+	return p
+}
+
 // told returns what a relay reports. That is nothing unless it or a sibling is being robbed, since each change is sent to every peer.
 func (s Supply) told(siblings []Peer) Supply {
 	isRobbed := func(peer Peer) bool { return peer.Report != nil && peer.Report.Process.Supply.Stolen >= leastTheft }

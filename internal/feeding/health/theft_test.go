@@ -92,3 +92,36 @@ func TestARelayTellsOfTheftOnlyWhileItOrASiblingIsRobbed(t *testing.T) {
 		t.Error(well.Told(beside(well)), well.Told(beside(robbed)), robbed.Told(nil))
 	}
 }
+
+func TestOfTwoRobbedRelaysTheOneWithWorkIsNotFoundSickForBeingSlow(t *testing.T) {
+	c := newRobbedCourt(t, Supply{Cores: 5, Stolen: 0.6}, Supply{Cores: 5, Stolen: 0.5})
+	c.a.Report.Process.Cores = 1.5
+	c.run(10*target, c.loaded(&c.a, c.unlessSick("a"), stalled), c.loaded(&c.b, never, full))
+	c.expect(0)
+	c.cutApart(19, 0)
+	c.run(5 * time.Second)
+	c.expect(1, "a")
+}
+
+func TestTwoRobbedRelaysDoNotTakeLateRowsForACut(t *testing.T) {
+	robbed := Process{Supply: Supply{Cores: 5, Stolen: 0.5}}
+	for name, each := range map[string]struct {
+		sibling   Process
+		queued    time.Duration
+		complains bool
+	}{
+		"both are robbed":           {robbed, 4 * time.Second, false},
+		"the sibling is not robbed": {Process{}, 4 * time.Second, true},
+		"nothing gets through":      {robbed, 0, true},
+	} {
+		view := NewNeighbourhood(target)
+		view.SetSupply(robbed.Supply)
+		sibling := Peer{Name: "b", Report: &Report{Process: each.sibling}, Reading: Reading{Stalled: true, Queued: each.queued}, PilingUp: true, FallingBehind: true}
+		for now := tick; now < target; now += tick {
+			view.Observe(now, []string{"b"}, []Peer{sibling})
+		}
+		if complaints := view.Complaints(target, "a", nil); len(complaints) > 0 != each.complains || len(view.Stuck()) > 0 != each.complains {
+			t.Errorf("%s: the complaints are %+v, and %v are stuck", name, complaints, view.Stuck())
+		}
+	}
+}

@@ -189,6 +189,7 @@ func (n *Node) checkUp(now time.Duration, peers []*Peer) {
 	process.Supply.Short = n.ration.IsBehind(now)
 	process = process.Told(all.localRelays)
 	h.neighbourhood.SetSlowdown(process.Slowdown)
+	h.neighbourhood.SetSupply(process.Supply)
 	h.neighbourhood.Observe(now, relays, all.localRelays)
 
 	report := &health.Report{Siblings: relays, Trouble: h.trouble(now, all.remoteRelays), Process: process}
