@@ -14,12 +14,17 @@ import (
 // A relay that has restarted has a new log. Hosts come to hold a position in it only through the sibling that feeds them,
 // once that has been compared with this relay. If it took its job back sooner, every host would be compared instead.
 // So it leaves the job with a sibling that is doing it well until then. Nothing waits for that but the job.
+//
+// It also waits while it lags behind that sibling. Each row that the sibling had yet to pass on would end its session with
+// the sender, and the region would get no new rows until the last had come.
 
 const (
 	// pingsToHosts is how long a position takes from a relay to its sibling, and on to the hosts.
 	pingsToHosts = 4
 	// The wait for the sibling's comparison ends after so many symptom timeouts, in case it never asks for one.
 	mostTakeoverTimeouts = 3
+	// An offer's age is renewed each second and waits for a ping, and so does a Progress.
+	longestOfferDelay = 2 * time.Second
 )
 
 // takeover is the state of that wait.
@@ -44,5 +49,10 @@ func (c *relayCopy) awaitsHostsPositions(now time.Duration, peers []*replica.Pee
 	} else if now-t.uncomparedSince < mostTakeoverTimeouts*health.SymptomTimeout(target) {
 		t.notBefore = now + pingsToHosts*mux.PingEvery(target)
 	}
-	return now < t.notBefore
+	return now < t.notBefore || c.lagsBehind(now, peers[atWork])
+}
+
+// lagsBehind reports whether the relay's frontier is older than an importing sibling's, by more than an offer's age can be off.
+func (c *relayCopy) lagsBehind(now time.Duration, sibling *replica.Peer) bool {
+	return c.roughAge(now) > c.offerBy(now, sibling).Age+c.Options.Target/agesPerTarget+longestOfferDelay
 }
