@@ -140,6 +140,10 @@ func (j *Judge) shortfall(now time.Duration, r *record) (Evidence, bool) {
 		if j.shaky(now, witness) && min(now-r.lastSound, now-witness.lastAiling) < 2*j.symptomTimeout {
 			continue
 		}
+		// Rows that wait for its cores have got to it, and a robbed witness has only shown that it can take padding.
+		if r.supply().Short && witness.supply().Stolen >= leastTheft {
+			continue
+		}
 		// Being busy explains any slowness, but no lost packets.
 		if r.busyBeside(witness) && now-r.lastHeavyLoss > j.symptomTimeout && !r.connection.Reading.losesAll() {
 			continue

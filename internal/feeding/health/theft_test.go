@@ -125,3 +125,14 @@ func TestTwoRobbedRelaysDoNotTakeLateRowsForACut(t *testing.T) {
 		}
 	}
 }
+
+// Padding is all that the robbed relay has to take in. The other's echoes stop, and its full sockets resend.
+func TestARelayThatStandsInDoesNotLoseTheWorkToOneThatIsStillRobbed(t *testing.T) {
+	for short, changes := range map[bool]int{true: 0, false: 1} {
+		c := newRobbedCourt(t, Supply{Cores: 5, Stolen: 0.05, Short: short}, Supply{Cores: 5, Stolen: 0.25})
+		c.run(target, func() { c.a.Reading = Reading{Stalled: true, Resending: true} }, c.loaded(&c.b, never, full))
+		if c.changes != changes {
+			t.Errorf("with rows waiting for its cores (%v), the verdicts are %v", short, c.judge.Verdicts())
+		}
+	}
+}
