@@ -94,7 +94,7 @@ type dispatcher struct {
 	// core is what the reader has taken for the present frame.
 	core background.Core
 	// imports is nil unless the present frame brings rows from another site.
-	imports []*importCores
+	imports *importCores
 }
 
 // Dispatch implements [replica.Dispatcher].
@@ -104,13 +104,7 @@ func (d *dispatcher) Dispatch(id partition.CopyID, handle func(*coding.Decoder))
 		d.workers.Dispatch(id, handle)
 		return
 	}
-	d.workers.Dispatch(id, func(decoder *coding.Decoder) {
-		if len(imports) == 1 {
-			imports[0].run(func() { handle(decoder) })
-		} else {
-			imports[0].run(func() { imports[1].run(func() { handle(decoder) }) })
-		}
-	})
+	d.workers.Dispatch(id, func(decoder *coding.Decoder) { imports.run(func() { handle(decoder) }) })
 }
 
 // DispatchRequest implements [replica.Dispatcher].

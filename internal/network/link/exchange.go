@@ -91,13 +91,13 @@ type Exchange struct {
 	tickEvery func() time.Duration
 	tickSteps func() uint64
 	// ticks counts those that have ended.
-	ticks           atomic.Uint64
-	throttle        *throttle
-	imports, intake importCores
-	unproven        *admission.Pool[*socket]
-	changed         chan struct{} // remotes has changed
-	probing         atomic.Bool
-	probed          atomic.Pointer[[]string]
+	ticks    atomic.Uint64
+	throttle *throttle
+	imports  importCores
+	unproven *admission.Pool[*socket]
+	changed  chan struct{} // remotes has changed
+	probing  atomic.Bool
+	probed   atomic.Pointer[[]string]
 	// nextUnawaitedSave is a time on clock.Now; see sealed.go.
 	nextUnawaitedSave atomic.Int64
 	// atRecordedAddress is replica.Node.AtRecordedAddress.

@@ -51,7 +51,7 @@ type session struct {
 	// hold, if it is not nil, returns what a frame must wait for before it is received, or nil.
 	hold func(frame []byte) <-chan struct{}
 	// imports is nil unless the connection may bring a relay rows from another site.
-	gates []*importCores
+	imports *importCores
 }
 
 // serve runs a connection whose hellos have been exchanged, until it fails.
@@ -59,11 +59,8 @@ func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 	s := &session{remote: remote, socket: socket, wake: make(chan struct{}, 1), ended: make(chan struct{})}
 	if socket.permit != nil {
 		s.prober.wanted = probeSwitch{x, remote.Name}
-	}
-	if x.hello.Node.Role == replica.Relay && remote.Role != replica.Host {
-		s.gates = []*importCores{&x.intake}
-		if socket.permit != nil {
-			s.gates = []*importCores{&x.imports, &x.intake}
+		if x.hello.Node.Role == replica.Relay {
+			s.imports = &x.imports
 		}
 	}
 	unregister, err := x.register(keyOf(remote), s)
@@ -147,7 +144,7 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 		arrived := clock.Now()
 		isLong := len(frame) >= longFrame && remote.Role != replica.Host
 		if dispatcher.imports = nil; isLong {
-			dispatcher.imports = s.gates
+			dispatcher.imports = s.imports
 		}
 		mayWait := !rests && !workers.shared
 		if s.socket.permit != nil || isLong && mayWait {
