@@ -214,6 +214,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Images, and fills that resume](images-and-fills-that-resume.md)
 - [A fill's tail, and where a shard's recoveries spent their time](a-fills-tail.md)
 - [Getting back to the log on four cores](back-to-the-log.md)
+- [A relay whose machine is robbed](a-robbed-relay.md)
 - [Surveying a table in the order of its memory](surveying-by-slot.md)
 - [A benchmark in the shape of one shard](the-shard-benchmark.md), with the figures that later work is measured against
 - [The same TLS and shards for Redis and Valkey](a-fair-peer.md)

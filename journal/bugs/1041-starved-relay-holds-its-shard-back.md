@@ -1,6 +1,6 @@
 # A relay that is starved of CPU takes its shard past the bound
 
-**Open.** No answer is wrong, and no test in CI shows it. All of this is read from one run's logs and from the code. It has not been reproduced.
+**Fixed in part.** The import now leaves a relay whose machine is robbed. A shard whose relays are both starved still falls behind by more than it need, and no test in CI shows that. No answer is wrong.
 
 **How it showed.** In [`three-million-cut.yaml`](../../lab/machine/three-million-cut.yaml) on `042093c9`, a region came back from a cut of 120 s under a bound of 60. Each shard had 24 partitions, 770,000 rows a second, and two relays of five virtual cores.
 All 12 nodes were ready 28 s after the cut had ended. Then the three nodes of one shard refused again, and for 3.7 s none of them was ready.
@@ -31,4 +31,6 @@ No proof of freshness was missing: the rows were really late. Three things in Fr
 2. **Sessions return one at a time.** A connection [favours](../../internal/feeding/mux/catchup.go) one session, whichever is the first to say that it is behind, and each of the others gets a 32nd as many turns. Twelve partitions took a minute, which is the bound.
 3. **The import stayed with the starved relay,** though its sibling was nearly half idle. Status never called it sick. The logs have signs of a move for only three of its 12 partitions. For two of those, the relays' sessions with the origin were ended over and over ("beginning a feed again, since another sender has changed rows").
 
-**What is next.** Let forwarding go ahead of the intake, since a row that waits at the origin merges there for free. Find out why a relay with two thirds of its time stolen was not judged sick. Neither has been tried.
+**Fix.** Stolen time was not measured, so the relay looked only busy. [The rules that followed](../a-robbed-relay.md) mend the third point, and part of the first. The second remains.
+
+**Tests.** `TestARobbedRelaysImportMovesOnceAndReturnsOnce` and `TestARelayThatLagsBehindItsSiblingDoesNotTakeItsImportBack` in the simulation, those of `health/theft_test.go`, and `TestImportedRowsLeaveACoreAndHoldUpNothingElse`.

@@ -499,7 +499,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1032: [A `Ranker` takes a metric that its model reads back for a cache](1032-metric-taken-for-a-cache.md) (open)
 - 1033: [An evaluation in inference mode stopped a trainer whose large table has `max_norm`](1033-inference-mode-under-max-norm.md)
 - 1040: [A returning relay's verification waited for an audit](1040-verification-waits-for-an-audit.md)
-- 1041: [A relay that is starved of CPU takes its shard past the bound](1041-starved-relay-holds-its-shard-back.md) (open)
+- 1041: [A relay that is starved of CPU takes its shard past the bound](1041-starved-relay-holds-its-shard-back.md) (fixed in part)
 - 900: [One stall failed batches that had half of their time left](900-one-stall-fails-batches.md)
 - 901: [A few lookups with short deadlines made an idle host seem overloaded](901-hasty-lookups-hold-back-others.md)
 - 902: [A writer that shared hot rows with another hardly cleared its backlog](902-overtaken-lane-shrinks-its-window.md)

@@ -1,0 +1,77 @@
+# A relay whose machine is robbed
+
+## The problem
+
+A virtual machine's host may take 30 to 65% of its time, for tens of seconds. A relay on such a machine kept its imports, and took its shard past the bound ([bug 1041](bugs/1041-starved-relay-holds-its-shard-back.md)).
+
+We first starved a relay with a quota of half the CPU that it needed. It was found sick in 6 s, so that was not the fault.
+A quota makes threads wait for a core, which a relay measures. Stolen time does not: the threads seem to run. The judge saw two relays that each waited a little, and took the slow one to be only busy.
+Given longer, older rules did find it, but by then its sockets held seconds of rows, and its sessions had left the log.
+
+## The rig
+
+It was a copy of `bench/shard`, with 24 partitions, a million rows, one plain host, a target of 15 s and `feeds.memory: proportional`.
+Each relay had one core and four threads, and used about half of that core. To rob one, the rig stopped it for 80% of every 30 ms, which left it about 0.55 of the CPU that it needed.
+It wrote that time into a file that the relay saw as `/proc/stat`. Staleness is the mean over the 24 rows that every commit rewrites.
+The rig is not in the repository. The machine was shared, and the CPU for the same work varied from 0.45 to 0.8 of a core, so only large differences mean anything. No run had a wrong row.
+
+## The rules
+
+| rule | why |
+|---|---|
+| **The import moves** if a relay is behind, and theft leaves its sibling 1.6 times its CPU ([`theft.go`](../internal/feeding/health/theft.go)). | Importing everything cost 1.6 times as much as importing half, so the sibling can do no worse. Theft does not follow the work, so this cannot flap as a rule about busy cores does. |
+| **The relay says itself that it is behind.** | Its sender learns that only once 2 s of rows are in the sockets. Those are thrown away at the move, and cross again without bases. |
+| **The verdict lasts as long as the theft,** until the sibling's lead is under 1.3, and for a back-off after that. | Without its work, a robbed relay looks well. |
+| **Between two robbed relays, lateness is no evidence.** Nor is a robbed relay a witness against one whose rows wait for its cores. | Late echoes were read as a cut, and all the work went to one robbed relay. |
+| **A relay takes no import back while it lags behind its sibling** ([`takeover.go`](../internal/feeding/importer/takeover.go)). | See the run below. |
+| **Imported rows leave a core free, and queue last** ([`imports.go`](../internal/network/link/imports.go)). | A dozen importing connections outweighed the one to a host. The rule asks nothing of receivers, so a slow host cannot slow the relay. |
+
+## What each gained
+
+One relay is robbed for 21 s, at 170,000 rows a second. Each line is one run, and they were made back to back.
+
+| | the host's mean staleness in s: during | in the 6 s after | sessions that left the log |
+|---|---|---|---|
+| no theft | 0.04 | | 0 |
+| `4cdef8e7`, before these rules. The import moved after about 18 s | 0.78 | 0.46 | 12 |
+| the first three rules. It moved after about 3 s | 0.082 | 0.046 | 0 |
+| those, and a free core | 0.064 | 0.044 | 0 |
+
+At 220,000 rows a second, the move on the sender's evidence alone came after 8 to 10 s. It gave 0.45 and 1.3 s in two runs, against 0.6 and 1.5 for the old program, which shows no gain. So the gain is in moving early.
+The free core alone gave 2.2 s there, and no move. It cut the sessions that left the log from 121 to 28, in runs whose link had an unreal budget (see below).
+
+When both relays are robbed, nothing can move. Here they had quotas of 0.5 and 0.7 of what they needed, for 21 s at 150,000 rows a second, and each was told that half of its time was stolen. There were two runs of each.
+
+| | during | after | the host's sessions that left the log, of 24 |
+|---|---|---|---|
+| imports may take every core | 6.6, 5.7 | 7.4, 5.3 | 24, 23 |
+| **they leave one free** | 3.2, 4.0 | 5.4, 1.9 | 0, 12 |
+| a sibling's rows leave it free too (6535bdd8) | 5.7, 8.8 | 5.5, 6.9 | 18, 0 |
+
+In the first run with a free core, a verdict did move the import. We did not find out which.
+The rule for two robbed relays removed the verdicts of a cut, which had come in two of four runs without it, and in neither of two with it. It did not make the host fresher. The rule about lagging was tested only in the simulation.
+
+## What failed
+
+- *Having imports also make way for a sibling's rows* (c2704360). The sibling's receipts wait behind those rows, so fewer sessions left the log: 20, against 49.
+  But the host was 3.0 s stale, against 0.56. The relay spent its CPU on its own copy of partitions that no host took from it.
+- *A link of 100 Gbit/s in the rig.* The judge loads an idle sibling with padding at the budget's rate, which filled the sibling's core, and so made it no witness. The rig then got 400 Mbit/s. Theft now needs no such comparison.
+
+## On 96 relays
+
+A run of 23 million rows a second had the move on the sender's evidence, and the free core. It lacked the other rules.
+
+- Senders gave verdicts of theft against about a dozen relays. All but one of the shards that refused had a verdict, and each of the five that we looked at had a relay that lost 30 to 60% of its time.
+- Relays began a feed again 750 times, because "another sender has changed rows". The largest bursts followed the return of an import, or a verdict against the relay that was standing in.
+  A session that has once caught up counted as caught up for ever. So a relay took the import while its sibling still had tens of seconds of rows for it.
+  Each of those ended its session with the origin, three times a second, and the partition got no new rows until the last had come. The fourth and fifth rules come from this.
+- In two profiles, imports took 30% of a relay's process, and checkpoints 13%. So standing in costs less there than the rig's 1.6 times, and losing the import relieves a robbed relay by little.
+- A relay's redo log stopped 767 times, on healthy machines too. A partition of that size may gather 4 MB, which is about a second, and all logs wait for the slowest sync of a round. We think that is why, and did not check.
+
+## What still stands in the way
+
+1. **When both relays are starved, falling behind still costs more than keeping up.** A host's sessions left the log in some of those runs, and it then got almost no rows until the theft ended, perhaps because only one connection may catch up at a time.
+   A fixed free core is weaker than holding the intake back until the senders are level. That needs a way to tell a late sender from a slow host, and was not built.
+2. **Sessions still return to the log one at a time.**
+3. **A theft of under three eighths moves nothing,** and neither does one that the kernel does not report. Moving only some partitions would help there.
+4. **A robbed relay must still follow its sibling.** One that cannot goes stale and refuses, and its sibling pays for sending it raw rows.
