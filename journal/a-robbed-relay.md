@@ -33,7 +33,7 @@ One relay is robbed for 21 s, at 170,000 rows a second. Each line is one run, an
 | | the host's mean staleness in s: during | in the 6 s after | sessions that left the log |
 |---|---|---|---|
 | no theft | 0.04 | | 0 |
-| `4cdef8e7`, before these rules. The import moved after about 18 s | 0.78 | 0.46 | 12 |
+| `4cdef8e7`, before these rules. The import moved only near the end | 0.78 | 0.46 | 12 |
 | the first three rules. It moved after about 3 s | 0.082 | 0.046 | 0 |
 | those, and a free core | 0.064 | 0.044 | 0 |
 
@@ -49,7 +49,8 @@ When both relays are robbed, nothing can move. Here they had quotas of 0.5 and 0
 | a sibling's rows leave it free too (6535bdd8) | 5.7, 8.8 | 5.5, 6.9 | 18, 0 |
 
 In the first run with a free core, a verdict did move the import. We did not find out which.
-The rule for two robbed relays removed the verdicts of a cut, which had come in two of four runs without it, and in neither of two with it. It did not make the host fresher. The rule about lagging was tested only in the simulation.
+The rule for two robbed relays comes from four runs in which both were stopped by turns. The two without a free core moved the import, and in one of them the host was still 14 s stale after the theft.
+The rig showed no gain from that rule beside the free core: the host had 5.2 and 3.7 s with it, and 1.1 and 3.1 without, and the CPU for the same work was a tenth dearer. The rule about lagging was tested only in the simulation.
 
 ## What failed
 
@@ -61,7 +62,7 @@ The rule for two robbed relays removed the verdicts of a cut, which had come in 
 
 A run of 23 million rows a second had the move on the sender's evidence, and the free core. It lacked the other rules.
 
-- Senders gave verdicts of theft against about a dozen relays. All but one of the shards that refused had a verdict, and each of the five that we looked at had a relay that lost 30 to 60% of its time.
+- Senders gave verdicts of theft against 14 relays. Of the 11 pairs of relays in which one refused, 9 had some verdict, and each of the five that we looked at had a relay that lost 30 to 60% of its time.
 - Relays began a feed again 750 times, because "another sender has changed rows". The largest bursts followed the return of an import, or a verdict against the relay that was standing in.
   A session that has once caught up counted as caught up for ever. So a relay took the import while its sibling still had tens of seconds of rows for it.
   Each of those ended its session with the origin, three times a second, and the partition got no new rows until the last had come. The fourth and fifth rules come from this.
