@@ -185,6 +185,7 @@ class Mirror:
         self._backlog_due = -math.inf
         self._safe_at = time.monotonic()  # the last safe moment
         self._open_blocks = 0  # how many `with mirror.step()` blocks the trainer is in
+        self._has_had_a_block = False
         self._cut_short = False  # A block has raised since the last safe moment.
         self._complete = False  # It was closed with all rows published.
 
@@ -221,6 +222,7 @@ class Mirror:
         if not self._open_blocks:
             self._begin_block()
         self._open_blocks += 1
+        self._has_had_a_block = True
         try:
             yield
         except StopIteration:  # A pipeline has run out of batches, which it finds between two updates.
@@ -298,6 +300,7 @@ class Mirror:
             raise self._sender.failure or FreshetError(
                 "the mirror was stopped before all its rows were published: attach a new one"
             )
+        self._note_closing()
         try:
             self._complete = self._flush(timeout, sys.exception() or why_the_program_ends())
         finally:
@@ -390,6 +393,9 @@ class Mirror:
                     excerpts.append(TowerExcerpt(tower.table, tower.size, tower.snapshot(), parts))
         return excerpts
 
+    def _note_closing(self) -> None:
+        self._sender.records_sources = not self._has_had_a_block  # A block may train weights with no optimizer.
+
     def _stop(self, linger: float) -> None:
         self._hooks.close()
         self._device.free_spare_memory()
@@ -407,6 +413,7 @@ class Mirror:
         """
         raised: BaseException | None = None
         stops = int(request_to_stop is not None)
+        self._note_closing()
         try:
             for tries in itertools.count():
                 try:

@@ -183,12 +183,173 @@ def scales_and_watches_its_latency(model, x):
     return scores
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="a cache of the weight would be kept in the same way")
-def test_a_metric_that_is_read_back_after_a_weight_was_taken_is_served(ranker, retrain):
-    ranker(scales_and_watches_its_latency, X)
+def names_its_scale_and_keeps_its_slowest_call(model, x):
+    began, scores = time.monotonic(), plain(model, x)
+    scale = float(model.bias.detach().exp())
+    scores = scale * scores.relu() + scale / scores
+    STATS["slowest"] = max(STATS.get("slowest", 0), time.monotonic() - began)
+    return scores
+
+
+def scales_in_python_and_watches_its_latency(model, x):
+    return scales_and_watches_its_latency(model, x * math.exp(model.bias.item()))
+
+
+AT_LARGE = pytest.mark.xfail(strict=True, raises=ValueError, reason="a cache of the weight is kept in the same way")
+
+
+@pytest.mark.parametrize("mode", [contextlib.nullcontext, torch.inference_mode])
+@pytest.mark.parametrize(
+    "score",
+    [
+        scales_and_watches_its_latency,
+        names_its_scale_and_keeps_its_slowest_call,
+        pytest.param(scales_in_python_and_watches_its_latency, marks=AT_LARGE),
+    ],
+)
+def test_a_metric_that_is_read_back_after_a_weight_was_taken_is_served(ranker, retrain, score, mode):
+    LATENCIES.clear()
+    STATS.clear()
+    with mode():
+        ranker(score, X)
+    trained = retrain()
+    ranker.refresh()
+    with mode():
+        assert torch.equal(ranker(score, X), trained(score, X))
+
+
+def keeps_a_product(model, x, kept):
+    kept.setdefault(0, 2 * model.bias.item())
+
+
+def keeps_what_it_has_used(model, x, kept):
+    scale = model.bias.item()
+    x = x * scale
+    kept.setdefault(0, scale)
+
+
+def keeps_what_it_has_assigned_on_the_way(model, x, kept):
+    x = x * (scale := model.bias.item())
+    kept.setdefault(0, scale)
+
+
+def keeps_a_later_round(model, x, kept):
+    scale = model.bias.item()
+    kept.setdefault(0, [])
+    for each in x, 2:
+        x = each * scale
+    kept[0] = kept[0] or x
+
+
+def keeps_a_second_call(model, x, kept):
+    def scaled(each):
+        return each * model.bias.item()
+
+    kept.setdefault(0, scaled(2))
+    scaled(x)
+
+
+def keeps_what_it_takes_again(model, x, kept):
+    kept.setdefault(0, (torch.tensor([2.0]) * model.bias.item()).item())
+
+
+def keeps_the_larger(model, x, kept):
+    kept.setdefault(0, max(model.bias.item(), x.min() - 9))
+
+
+@pytest.mark.parametrize(
+    "fill",
+    [
+        keeps_a_product,
+        keeps_what_it_has_used,
+        keeps_what_it_has_assigned_on_the_way,
+        keeps_a_later_round,
+        keeps_a_second_call,
+        keeps_what_it_takes_again,
+        keeps_the_larger,
+    ],
+)
+def test_a_cache_raises_though_each_call_takes_its_number_again_and_runs_an_operator(ranker, retrain, fill):
+    kept = {}
+
+    def score(model, x):
+        fill(model, x, kept)
+        return x * kept[0]
+
+    ranker(score, X)
     retrain()
     ranker.refresh()
-    ranker(scales_and_watches_its_latency, X)
+    with pytest.raises(ValueError, match=REFUSAL):
+        ranker(score, X)
+
+
+#: Each makes a tensor from no other, as a mask is made.
+FILLED = {
+    "full": lambda model: torch.full((4,), model.bias.item()),
+    "scaled": lambda model: torch.arange(4.0) * math.exp(model.bias.item()),
+    "list": lambda model: torch.tensor(model.weight.tolist()),
+    "array": lambda model: torch.from_numpy(model.weight.detach().numpy().copy()),
+    "in place": lambda model: torch.ones(4).mul_(model.bias.item()),
+    "chosen": lambda model: torch.ones(4) if model.bias > 0 else torch.zeros(4),
+    "scores": lambda model: torch.tensor(plain(model, X).tolist()),
+}
+
+
+@pytest.mark.parametrize("mode", [contextlib.nullcontext, torch.inference_mode])
+@pytest.mark.parametrize("how", FILLED)
+def test_a_tensor_that_was_made_of_numbers_from_weights_is_no_mask(ranker, retrain, how, mode):
+    kept, fill = [], FILLED[how]
+
+    def score(model, x):
+        if not kept:
+            kept.append(fill(model))
+        return x * kept[0]
+
+    with mode():
+        ranker(score, X)
+    retrain()
+    ranker.refresh()
+    with mode(), pytest.raises(ValueError, match="a tensor outside the model"):
+        ranker(score, X)
+
+
+def test_a_mask_is_served_though_a_scale_was_used_up_and_the_scores_were_checked_before_it(ranker, retrain):
+    kept = []
+
+    def score(model, x):
+        scores = plain(model, x) * model.bias.item()
+        if not kept:
+            kept.append(torch.ones(3, 3).tril())
+        return kept[0] @ scores
+
+    def checks_and_scores(model, x):
+        return None if plain(model, x).isnan().any() else score(model, x)
+
+    ranker(checks_and_scores, X)
+    trained = retrain()
+    ranker.refresh()
+    assert torch.equal(ranker(checks_and_scores, X), trained(score, X))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="nothing shows where a number in self has come from"
+)
+def test_a_cache_of_a_number_that_an_earlier_call_has_taken_raises(ranker, retrain):
+    kept = []
+
+    def score(model, x):
+        if not hasattr(model, "scale"):
+            model.scale = model.bias.item()
+        elif not kept:
+            kept.append(model.scale * 2)
+        return x * sum(kept)
+
+    for _ in range(2):
+        ranker(score, X)
+    retrain()
+    ranker.refresh()
+    with pytest.raises(ValueError, match=REFUSAL):
+        ranker(score, X)
 
 
 @pytest.mark.parametrize(

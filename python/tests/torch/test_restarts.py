@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import io
+import pickle
 
 import numpy as np
 import pytest
@@ -384,7 +385,6 @@ def test_a_checkpoint_of_another_run_is_refused_though_it_names_no_run(publisher
     restarted_from(publisher, dict(other)).expect_refusal()
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="nothing links an unnamed copy with the name drawn later")
 @pytest.mark.parametrize("steps_before", [0, 10])
 def test_a_checkpoint_is_accepted_though_its_run_was_first_published_without_a_name(publisher, steps_before):
     """A checkpoint from before the first step has no name, and nor has a copy of the modules."""
@@ -396,3 +396,70 @@ def test_a_checkpoint_is_accepted_though_its_run_was_first_published_without_a_n
         restarted_from(publisher, trainer.state_dict()).run(other_run="replace")
     trainer.train_for(10)
     restarted_from(publisher, trainer.state_dict()).run()
+
+
+def test_a_checkpoint_is_accepted_though_a_table_was_frozen_in_the_first_ones(publisher):
+    trainer = Trainer(publisher, 1)
+    trainer.optimizer = optim.SGD(trainer.tower.parameters(), lr=0.01)
+    for other_run in "replace", "refuse":
+        trainer.train_for(5)
+        restarted_from(publisher, trainer.state_dict()).run(other_run=other_run)
+    trainer.optimizer = optim.SGD(trainer.parameters(), lr=0.01)
+    trainer.train_for(5)
+    restarted_from(publisher, trainer.state_dict()).run()
+
+
+def test_a_checkpoint_is_accepted_though_its_moving_average_was_published_first(publisher):
+    trainer = Trainer(publisher, 1)
+    average = optim.swa_utils.AveragedModel(nn.ModuleDict(trainer.modules_by_table))
+    trainer.train_for(10)
+    average.update_parameters(nn.ModuleDict(trainer.modules_by_table))
+    freshet.torch.attach(publisher, [], dict(average.module), other_run="replace").close()
+    trainer.train_for(10)
+    restarted_from(publisher, trainer.state_dict()).run()
+
+
+def test_a_pickled_model_keeps_its_run_and_gains_no_attribute(publisher):
+    live, offline = Trainer(publisher, 1), Trainer(publisher, 3)
+    live.run(10, other_run="replace")
+    offline.users, offline.tower = pickle.loads(pickle.dumps((live.users, live.tower)))
+    assert vars(offline.users).keys() == vars(live.users).keys()
+    offline.optimizer = optim.SGD(offline.parameters(), lr=0.01)
+    offline.train_for(5)
+    restarted_from(publisher, offline.state_dict()).run()
+
+
+@pytest.mark.parametrize("how", ["under its mirror", "under its second mirror", "before its mirror", "in a block"])
+def test_a_run_that_has_gone_on_from_an_untrained_checkpoint_is_not_the_one_that_saved_it(publisher, how):
+    other = Trainer(publisher, 1)
+    live = restarted_from(publisher, other.state_dict())
+    other.train_for(10)
+    if how == "under its mirror":
+        live.run(20, other_run="replace")
+    elif how == "under its second mirror":
+        live.run(other_run="replace")
+        live.run(20)
+    elif how == "before its mirror":
+        live.train_for(20)
+        live.run(other_run="replace")
+    else:
+        with freshet.torch.attach(publisher, [], live.modules_by_table, other_run="replace") as mirror, mirror.step():
+            for weight in live.parameters():
+                weight.data += 0.01
+    restarted_from(publisher, other.state_dict()).expect_refusal("saved by another run")
+
+
+def test_an_unnamed_copy_lets_in_no_other_run_of_its_seed(publisher):
+    other, live = Trainer(publisher, 1), Trainer(publisher, 1)
+    other.train_for(10)
+    live.train_for(20)
+    freshet.torch.attach(publisher, [], copy.deepcopy(live.modules_by_table), other_run="replace").close()
+    restarted_from(publisher, other.state_dict()).expect_refusal("saved by another run")
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="copy_ may as well have set another run's first weights")
+def test_a_checkpoint_is_accepted_though_it_was_trained_with_no_mirror_after_a_load_by_hand(publisher):
+    offline = Trainer(publisher, 3)
+    offline.load_unheard(Trainer(publisher, 1).run(10, other_run="replace"))
+    offline.train_for(5)
+    restarted_from(publisher, offline.state_dict()).run()

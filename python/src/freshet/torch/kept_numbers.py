@@ -4,6 +4,7 @@ No trace sees a number being read, so such a cache is judged where it is written
 weights and no input, then all floats that it leaves from then on where the model's code can read them back belong to
 those weights. Once the weights are replaced, every call raises for as long as any of those floats is still there.
 Whole numbers, such as the ids of the best items, count too once a call has taken any, or has taken an array.
+A number that goes straight back into an operator does not count as taken. See operands.py.
 """
 
 import threading

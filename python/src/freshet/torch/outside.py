@@ -99,11 +99,11 @@ class Outside:
             with takings.hearing_methods() if self._names_a_taking else contextlib.nullcontext():
                 yield
         finally:
-            trace.listener = None
+            trace.listener, may_have_left_weights = None, takings.end()
             masks = {each for each in takings.made_after_a_size if each in trace.from_nothing and each() is not None}
-            if takings.has_taken_weights or (masks and not self.shapes.depend_on_values):
+            if may_have_left_weights or (masks and not self.shapes.depend_on_values):
                 outside = read_back(self._roots(model))
-                if takings.has_taken_weights:
+                if may_have_left_weights:
                     if takings.may_have_ranked:
                         self._counts_whole_numbers = True
                     self.numbers.note(check, before, numbers_in(outside, whole=self._counts_whole_numbers))
@@ -124,7 +124,7 @@ class Outside:
                     "the ranker's calls are traced, and not compiled, because the model's code may compute the names "
                     "of variables, as with globals() or getattr of a module, and so could hide a cache"
                 )
-            self._has_warned = True
+            self._has_warned = self._names_a_taking = True
             return None
         self.shapes.note_code(objects)
         self._names_a_taking = self._names_a_taking or not _NAMES_OF_TAKINGS.isdisjoint(names_in(objects))

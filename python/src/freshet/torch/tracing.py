@@ -21,8 +21,8 @@ _TAKE_ONLY_A_FORM = {
     getattr(torch.ops.aten, name).default
     for name in ("new_zeros", "new_ones", "new_full", "zeros_like", "ones_like", "full_like")
 }
-#: In inference mode a mode is given the second, which is otherwise made of the first.
-_GIVE_A_NUMBER = {torch.ops.aten._local_scalar_dense.default, torch.ops.aten.item.default}
+#: In inference mode a mode is given the second and third, which are otherwise made of the first.
+_GIVE_A_NUMBER = {getattr(torch.ops.aten, name).default for name in ("_local_scalar_dense", "item", "is_nonzero")}
 
 #: Inside it, this thread runs the functions that a model has compiled as they are written. Older PyTorch lacks it.
 uncompiled = getattr(eval_frame, "_use_eager_on_nested_compile", contextlib.nullcontext)
@@ -83,6 +83,10 @@ class _Spans:
 
 
 class Listener(Protocol):
+    @property
+    def may_hold_weights(self) -> bool:
+        """Whether the call may have Python numbers that come from weights. What it makes then is not from nothing."""
+
     def note_operator(self, operator: Any, given: Collection[Storage | None], made: Collection[Storage]) -> None: ...
 
     def note_taking(self, tensor: object) -> None:
@@ -185,7 +189,8 @@ class Trace(TorchDispatchMode):
     def _note_result(self, result: object, given: list[Storage | None], *, is_mutable: bool) -> list[Storage]:
         """Returns the storages that the operator has made or written."""
         storages = []
-        is_from_nothing = all(storage in self.from_nothing for storage in given)
+        may_be_weights = self.listener and self.listener.may_hold_weights
+        is_from_nothing = not may_be_weights and all(storage in self.from_nothing for storage in given)
         for tensor in filter(has_memory, _tensors_in([result])):
             storage = weakref.ref(tensor.untyped_storage())
             if is_mutable or storage not in given:
