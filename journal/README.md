@@ -52,6 +52,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A call is traced from where it takes a weight](tracing-from-a-taking.md) (replaced)
 - [The Go reader as a C library](a-c-library.md)
 - [A cache outside the model is judged where it is read](caches-outside-the-model.md)
+- [No rule by behaviour finds every stale cache, or every checkpoint of another run](no-rule-by-behaviour.md)
 - [Tries at breaking the mirror, the import and the ranker](tries-against-the-adapters.md)
 - [Tries at breaking fills, tails and positions](tries-against-relays-and-hosts.md)
 - [Relays and hosts keep checkpoints, and no log](relay-and-host-disks.md)

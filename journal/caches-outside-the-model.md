@@ -46,7 +46,7 @@ A mask is hashed when it is first trusted, so that a later write through `.data`
 
 No trace sees a Python number being read, so a cache of numbers is judged where it is written. **If a traced call takes numbers from weights and from no input, the floats that it then leaves where the model's code reads them back belong to those weights.** After a refresh every call raises while any of them is still there. [kept_numbers.py](../python/src/freshet/torch/kept_numbers.py) has it.
 
-Whole numbers were [added later](bugs/1030-cache-of-whole-numbers.md). The rule never compares values, so `math.exp(weight.item())` and a model that scores in NumPy are refused too. Three things keep sound programs working.
+Whole numbers were [added later](bugs/1030-cache-of-whole-numbers.md), and so were [tensors that are built from numbers](bugs/1120-weights-numbers-pass-for-a-mask.md). A number that [goes straight back into an operator](bugs/1032-metric-taken-for-a-cache.md) is not taken. The rule never compares values, so `math.exp(weight.item())` and a model that scores in NumPy are refused too. Three things keep sound programs working.
 
 - **A log is not read back.** A variable whose every use is a statement such as `LOG.append(x)` or `STATS[key] = x` is left out, by its bytecode.
 - **A setting that the program changes** is not written during the call.
@@ -67,6 +67,8 @@ Whole numbers were [added later](bugs/1030-cache-of-whole-numbers.md). The rule 
 | A `TorchFunctionMode` to hear `tolist` | Under one, a transformer layer leaves its fused path, and its last bits change. |
 
 ## What remains
+
+[No rule by behaviour](no-rule-by-behaviour.md) can end these.
 
 - **Numbers that leave the process.** Nothing can refuse these. One model writes its weights' norm to a metrics server, and reads a scale from a settings server. Another has the same code, but its server gives the first number back as the scale. The process sees the same calls and bytes in both, and the first must work.
 - **Numbers that come from an input too,** such as scores by user. A window of recent scores that a monitor reads is taken, kept and read back in the same way. The two differ only in whether the number reaches the answer through Python's own arithmetic, which the interpreter does not record. Refusing both is possible, and would break programs that follow the manual. So this is a choice.

@@ -55,6 +55,8 @@ These designs were reasoned about, and each would have refused a restart that mu
 | Every model draws an id when it is first saved | `torch.distributed.checkpoint` reads into a new model's own `state_dict`, and so would bring that id back. Only a model that has had a step draws one, and a module's own id proves nothing when it is loaded. |
 | Every trained model does | Rank 0 saves while another rank has the mirror, or a moving average is mirrored and is later loaded from its model. So none draws in a distributed job, in a child process, or after a step beside an open mirror. |
 
+Copies, pickles and untrained checkpoints were [given names later](bugs/1031-run-first-published-without-a-name.md).
+
 **What it does not cover.** Safetensors files, a `state_dict` that was rebuilt as a plain dict, `torch.distributed.checkpoint` and `DistributedModelParallel` all drop the metadata. Those checkpoints name no run, and the first row below holds for them. Two runs that began from one named checkpoint have one id.
 
 **What it costs.** Two checkpoints of equal weights are no longer equal byte for byte. A run that first attached from a copy without the metadata is refused the original, which has another id.
@@ -70,7 +72,7 @@ The origin has the live weights W, and a hash of the first ones. The trainer has
 | The run saved C after one step, and the trainer has read it by `copy_`. | The trainer has drawn its seed's weights, and made that step by hand, in compiled code, or before it imported `freshet.torch`. |
 | The run began with random weights F, and C is a checkpoint that was read by `copy_`. | F was a checkpoint that was read by `copy_`, and C is the seed from which F was trained. |
 
-The first two hold for any checkpoint that names no run. The last two hold while `copy_` is a supported way to load. The first and the last have expected failures.
+The first two hold for any checkpoint that names no run, [whatever the origin records of the run's history](no-rule-by-behaviour.md#a-checkpoint-of-another-run). The last two hold while `copy_` is a supported way to load. The first and the last have expected failures.
 
 **What it costs.** A checkpoint so old that it no longer resembles the live weights is refused, and needs `other_run="replace"`. So is a restart from the very weights with which the run first attached, unless it loaded them then too.
 
