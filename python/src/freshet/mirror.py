@@ -185,7 +185,7 @@ class Mirror:
         self._backlog_due = -math.inf
         self._safe_at = time.monotonic()  # the last safe moment
         self._open_blocks = 0  # how many `with mirror.step()` blocks the trainer is in
-        self._has_had_a_block = False
+        self._has_had_an_update = False  # by an optimizer, or in a block
         self._cut_short = False  # A block has raised since the last safe moment.
         self._complete = False  # It was closed with all rows published.
 
@@ -222,7 +222,6 @@ class Mirror:
         if not self._open_blocks:
             self._begin_block()
         self._open_blocks += 1
-        self._has_had_a_block = True
         try:
             yield
         except StopIteration:  # A pipeline has run out of batches, which it finds between two updates.
@@ -394,7 +393,7 @@ class Mirror:
         return excerpts
 
     def _note_closing(self) -> None:
-        self._sender.records_sources = not self._has_had_a_block  # A block may train weights with no optimizer.
+        self._sender.records_sources = not self._has_had_an_update
 
     def _stop(self, linger: float) -> None:
         self._hooks.close()
@@ -515,6 +514,7 @@ class Mirror:
     # Copying.
 
     def _note_change(self) -> None:
+        self._has_had_an_update = True
         self._device.note_work()
         self._sender.note_change()
 

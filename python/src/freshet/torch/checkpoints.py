@@ -103,8 +103,8 @@ def _listen_to_copies() -> None:
         if not torch.compiler.is_dynamo_compiling() and (names := vars(module).pop(_NAMES, None)):
             note_copy(module, names)
 
-    nn.Module.__getstate__ = heard_get  # type: ignore[method-assign, assignment]
-    nn.Module.__setstate__ = heard_set  # type: ignore[method-assign, assignment]
+    nn.Module.__getstate__ = heard_get  # type: ignore[method-assign]
+    nn.Module.__setstate__ = heard_set  # type: ignore[method-assign]
 
 
 _listen()
