@@ -49,8 +49,8 @@ test-go: ## Run the tests that need only Go
 test-alerts test-safetensors test-browser test-deploy test-python test-torch: test-%:
 	@$(MAKE) --no-print-directory test SUITES=$*
 
-mutants: ## Plant bugs one at a time, and check that a test catches each. ONLY=NAME picks some, JOBS=N runs N at once
-	go run ./mutants $(if $(JOBS),--jobs $(JOBS)) $(ONLY)
+mutants: ## Plant bugs one at a time, and check that a test catches each. ONLY=NAME picks some, JOBS=N runs N at once, FLAGS='--part 1/4'
+	go run ./mutants $(FLAGS) $(if $(JOBS),--jobs $(JOBS)) $(ONLY)
 
 audit: .venv/.test ## Check the promises from outside while nodes fail; needs Linux and root. ONLY=A,B picks scenarios, FLAGS='--seed 7', CHECKOUT=FOLDER
 	audit/run $(or $(CHECKOUT),.) $(or $(ONLY),all) $(FLAGS)

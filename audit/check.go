@@ -58,6 +58,7 @@ type findings struct {
 
 	acknowledged, checked int
 	excused               int // Lookups that lacked rows which steady hosts refused for a moment.
+	readyForOthers        int // Probes that passed while base was refused and another model was not.
 	stalest               time.Duration
 	fullest               float64
 	fullestLink           string
@@ -128,6 +129,12 @@ func (v *findings) print(w io.Writer) (status int) {
 	}
 	if v.excused > 0 {
 		fmt.Fprintf(w, "%d lookups lacked rows that their hosts refused between two sweeps\n", v.excused)
+	}
+	if len(v.FurtherResumes) > 0 {
+		fmt.Fprintf(w, "resumes that lost a leader or a member may have begun %d further eras\n", len(v.FurtherResumes))
+	}
+	if v.readyForOthers > 0 {
+		fmt.Fprintf(w, "%d probes of readiness passed for another model while base was refused\n", v.readyForOthers)
 	}
 	for _, checker := range slices.Sorted(maps.Keys(v.counts)) {
 		if slices.Contains(strings.Split(known, ","), checker) {
@@ -200,7 +207,10 @@ func (v *findings) checkRepeats() {
 
 func (v *findings) checkProbes() {
 	for _, p := range v.Probes {
-		if p.Ready && p.Refused {
+		// One model that is ready is enough, but a host that has just started first waits a target for each.
+		if p.Ready && p.Refused && p.OtherModel && !p.Starting {
+			v.readyForOthers++
+		} else if p.Ready && p.Refused {
 			what := map[bool]string{false: "/readyz", true: "gRPC health"}[p.ByGRPC]
 			v.breach("readyz", "%s passed %s at %s, between two refusals of one partition", v.Hosts[p.Host].Name, what, seconds(p.Sent))
 		}
@@ -389,7 +399,7 @@ func (v *findings) checkFailover() {
 				offer := fmt.Sprintf("%d at %s", p, h.Name)
 				if isSteady && !offered {
 					offered, offers = true, append(offers, offer)
-					refusedToo = refusedToo || strings.Contains(f.Err, "host "+h.Name+" is not ready")
+					refusedToo = refusedToo || f.refusedBy(h.Name)
 				}
 				if !briefly(f, host, p) {
 					undenied = append(undenied, offer)
@@ -414,9 +424,16 @@ func (v *findings) checkFailover() {
 	}
 }
 
-// denied says whether a host refused a partition during the lookup. If the record has no refusal in full, the error's text may name one.
+// refusedBy says whether a Reader names a host as not ready, and has cause to. Only it can know that an answer came too late.
+func (f Failure) refusedBy(host string) bool {
+	named := "host " + host + " is not ready"
+	heard := slices.ContainsFunc(f.Denials, func(d Denial) bool { return d.Host == host })
+	return strings.Contains(f.Err, named) && (heard || !f.Overheard) || strings.Contains(f.Err, named+": its answer took so long")
+}
+
+// denied says whether a host refused a partition during the lookup. If that could not be overheard, the error's text may name one.
 func (f Failure) denied(host string, p int) bool {
-	if f.Denials == nil {
+	if f.Denials == nil && !f.Overheard {
 		return strings.Contains(f.Err, fmt.Sprintf("host %s is not ready: partition %d ", host, p))
 	}
 	return slices.ContainsFunc(f.Denials, func(d Denial) bool { return d.Host == host && slices.Contains(d.Partitions, p) })

@@ -55,3 +55,34 @@ func TestALossOrAStepBackwardIsCaughtAfterAResume(t *testing.T) {
 		}
 	}
 }
+
+func TestOneCommandRaisesAFurtherEraOnlyInAGroupThatLostItsWord(t *testing.T) {
+	once, twice := []int{0}, []int{0, 0}
+	for _, c := range []struct {
+		name     string
+		resumers []resumer
+		eras     uint64
+	}{
+		{"nothing went wrong", []resumer{{groups: once}, {}}, 1},
+		{"one leader did it twice, for no reason", []resumer{{groups: twice}, {}}, 1},
+		{"it did so as another member restarted", []resumer{{groups: twice}, {started: true}}, 2},
+		{"two leaders did it", []resumer{{groups: once, ended: true}, {groups: once}}, 2},
+		{"a leader may have died before it could log it", []resumer{{ended: true}, {groups: once}}, 2},
+		{"two leaders did it in another group", []resumer{{groups: []int{0, 1}}, {groups: []int{1}}}, 1},
+	} {
+		for shown := uint64(1); shown <= 3; shown++ {
+			r := &Record{Groups: 2, Tables: []Table{{}}, Rows: []Row{{Partition: 2}}, Hosts: []Host{{}, {Retired: true}}, BoundSince: never,
+				Batches:   []*Batch{{Rows: []int32{0}, Hashes: []uint64{3}, Versions: []uint64{10}, Done: second}},
+				Overrides: []moment{40 * second}, Resumes: []moment{40 * second}}
+			for group := range r.Groups {
+				for range furtherResumes(c.resumers, group) {
+					r.FurtherResumes = append(r.FurtherResumes, FurtherResume{group, 40 * second})
+				}
+			}
+			answer(r, 1, 70*second, Seen{0, shown*era + 100, 3})
+			if v := check(r); (v.counts["published"] == 0) != (shown <= c.eras) {
+				t.Errorf("%s: %d eras are allowed, and %d give %q", c.name, c.eras, shown, v.breaches["published"])
+			}
+		}
+	}
+}

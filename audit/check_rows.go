@@ -139,6 +139,11 @@ func (v *findings) mayBeRaised(w *write, s Seen) bool {
 			resumes++
 		}
 	}
+	for _, further := range v.FurtherResumes {
+		if w.Sent < further.End && further.Group == v.Rows[s.Row].Partition%v.Groups {
+			resumes++
+		}
+	}
 	inReach := w.version == 0 || s.Version/era <= w.version/era+resumes
 	return v.overriddenSince(w) || resumes > 0 && inReach && v.isFirstOfEra(s)
 }

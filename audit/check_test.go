@@ -54,12 +54,12 @@ func TestAReaderMayLackOnlyWhatEverySteadyHostRefusedItForAMoment(t *testing.T) 
 		allowed bool
 	}{
 		{"both refused it", 400 * time.Millisecond, both, "", true},
-		{"both named it to Python", 0, nil, "host a is not ready: partition 0 may be 30s stale; host b is not ready: partition 0 may be 30s stale", true},
+		{"both named it in the error", 0, nil, "host a is not ready: partition 0 may be 30s stale; host b is not ready: partition 0 may be 30s stale", true},
 		{"both refused it for 2 s", 2 * second, both, "", false},
 		{"neither refused", 0, nil, "context deadline exceeded", false},
 		{"one was not asked", 0, both[:1], "", false},
 		{"both refused only the other partition", 0, []Denial{{"a", []int{1}}, {"b", []int{1}}}, "", false},
-		{"both named the other to Python", 0, nil, "host a is not ready: partition 1 may be 30s stale; host b is not ready: partition 1 may be 30s stale", false},
+		{"both named the other in the error", 0, nil, "host a is not ready: partition 1 may be 30s stale; host b is not ready: partition 1 may be 30s stale", false},
 		{"their answers expired", 0, nil, "host a is not ready: its answer took so long; host b is not ready: its answer took so long", false},
 	} {
 		r := &Record{Hosts: []Host{{}, {Name: "a", Region: "asia"}, {Name: "b", Region: "asia"}}}
@@ -67,7 +67,7 @@ func TestAReaderMayLackOnlyWhatEverySteadyHostRefusedItForAMoment(t *testing.T) 
 			r.Answers = append(r.Answers, Answer{Host: 1, Sent: at, Got: at}, Answer{Host: 2, Sent: at, Got: at})
 		}
 		for at := 30 * second; at <= 30*second+c.length; at += 50 * time.Millisecond {
-			r.Failures = append(r.Failures, Failure{"asia", at, at, []int{0, 1}, c.text, c.denials})
+			r.Failures = append(r.Failures, Failure{"asia", at, at, []int{0, 1}, c.text, c.denials, false})
 		}
 		if v := check(r); (v.counts["partial"] == 0) != c.allowed {
 			t.Errorf("%s: allowed should be %v: %q", c.name, c.allowed, v.breaches["partial"])
@@ -101,7 +101,7 @@ func TestAReaderThatLeavesOutRowsIsCaughtThoughTheSweepsAreSlow(t *testing.T) {
 			}
 		}
 		for at := c.from; at <= c.from+c.length; at += 50 * time.Millisecond {
-			r.Failures = append(r.Failures, Failure{"asia", at, at, []int{0, 1}, "", c.denials})
+			r.Failures = append(r.Failures, Failure{"asia", at, at, []int{0, 1}, "", c.denials, true})
 		}
 		if v := check(r); (v.counts["partial"] == 0) != c.allowed {
 			t.Errorf("%s: allowed should be %v: %q", c.name, c.allowed, v.breaches["partial"])

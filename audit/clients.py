@@ -10,6 +10,7 @@ import threading
 
 import freshet
 import numpy as np
+import overhear
 
 output = threading.Lock()
 clients = {}
@@ -70,8 +71,7 @@ def lookup(call):
         tables = reader.lookup_many(ids) if len(ids) > 1 else {table: reader.lookup(table, ids[table]) for table in ids}
     except freshet.UnansweredError as error:
         tables, outcome["Err"] = error.tables, "; ".join(map(str, error.failures))
-        refusals = [failure for failure in error.failures if "is not ready: partition " in str(failure)]
-        outcome["Refusals"] = [{"Host": each.host, "ReadyPartitions": each.ready_partitions} for each in refusals]
+        outcome["Statuses"] = [base64.b64encode(status).decode() for status in overhear.heard.statuses()]
     return outcome | {"Tables": {table: columns(rows) for table, rows in tables.items()}}
 
 
@@ -88,6 +88,7 @@ def reply(call, work):
         reply(call, outcome)
 
 
+overhear.overhear_all_connections()
 operations = {f.__name__: f for f in (open_publisher, open_reader, close, prepare, submit, delete, lookup)}
 for line in sys.stdin:
     call = json.loads(line)

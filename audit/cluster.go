@@ -431,12 +431,21 @@ func (r *run) commandAt(n *node, limit time.Duration, args ...string) string {
 	if n != nil {
 		full = append([]string{"nsenter", "--net=/run/netns/" + n.name}, full...)
 	}
+	var resumers func() []resumer
+	if args[0] == "resume" {
+		resumers = r.watchResume()
+	}
 	output, err := exec.CommandContext(ctx, full[0], full[1:]...).CombinedOutput()
 	r.logf("freshet %s: %v\n%s", strings.Join(args, " "), err, output)
 	if args[0] == "resume" && (strings.Contains(string(output), "goes on without") || err != nil && !strings.Contains(string(output), "not on its newest")) {
-		end := r.now()
+		end, did := r.now(), resumers()
 		r.update(func(record *Record) {
 			record.Overrides, record.Resumes = append(record.Overrides, end), append(record.Resumes, end)
+			for group := range record.Groups {
+				for range furtherResumes(did, group) {
+					record.FurtherResumes = append(record.FurtherResumes, FurtherResume{group, end})
+				}
+			}
 		})
 	}
 	if err != nil {

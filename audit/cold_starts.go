@@ -3,6 +3,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"time"
 )
@@ -44,6 +45,31 @@ func coldStarts(r *run) {
 		time.Sleep(12 * second)
 	})
 	startRelay()
+}
+
+// resumeInterrupted kills an origin node as soon as it has resumed a group, so that the command must ask that group's next leader.
+func resumeInterrupted(r *run) {
+	for range 3 {
+		startRelay := r.powerOff(pick(r.random, r.find(anySite, "relay")))
+		r.powerOff(r.origins()...)()
+		r.awaitWarning("P77", 30*second, "origin_unchecked", true)
+		victim := pick(r.random, r.origins())
+		earlier := len(r.loggedResumes(victim))
+		resuming, end := context.WithCancel(r.ctx)
+		wait := r.inBackground(func() {
+			for sleep(resuming, time.Millisecond) {
+				if len(r.loggedResumes(victim)) > earlier {
+					r.kill(victim)()
+					return
+				}
+			}
+		})
+		r.succeed("P76", "resume")
+		end()
+		wait()
+		startRelay()
+		r.recover()
+	}
 }
 
 // restoreHidden restores the origin while the only region that is ahead of the backup is down. The others see nothing wrong.

@@ -31,6 +31,8 @@ const (
 // These flags are passed on to each sandbox as they are.
 var known, changes, checkout, interpreter, earlier string
 
+var resuming bool
+
 func main() {
 	flags := flag.NewFlagSet("audit", flag.ExitOnError)
 	seed := flags.Uint64("seed", rand.Uint64N(1e6), "chooses the layout, the workload and the faults")
@@ -45,6 +47,9 @@ func main() {
 	flags.StringVar(&checkout, "checkout", ".", "the source of that program, and of its Python client")
 	flags.StringVar(&interpreter, "python", "", "a Python that has the client's dependencies (default CHECKOUT/.venv/bin/python)")
 	flags.StringVar(&earlier, "earlier", "", "the program from which the scenario upgrade begins (default one built from "+previousVersion+")")
+	// --resume saves playing a long list again after an interruption. It is off by default because a report does not say which program
+	// it is of. Give it only with the same checkout and flags. Nothing was measured, and there is no journal entry.
+	flags.BoolVar(&resuming, "resume", false, "take the verdict of each scenario and seed that has one in --out, and play only the others")
 	row := flags.String("row", "", "with a record, print the story of this TABLE/ID")
 	// --plant shows why a false entry was missed, without a new run. It is off by default because a record is mostly checked again for its
 	// own breaches. Give it with the record of the scenario planted. Nothing was measured, and there is no journal entry.
@@ -108,12 +113,22 @@ func playAll(chosen []scenario, seed uint64, rounds, jobs int, freshet, out stri
 		worst    = held
 		failures []string
 	)
+	note := func(s scenario, seed uint64, report []byte, status int) {
+		mu.Lock()
+		defer mu.Unlock()
+		fmt.Printf("\n%s", report)
+		if status != held {
+			failures = append(failures, fmt.Sprintf("%s --seed %d (exit %d)", s.name, seed, status))
+			worst = max(worst, status)
+		}
+	}
 	for round := range uint64(rounds) {
 		for _, s := range chosen {
-			taken := 1
-			if s.large {
-				taken = min(2, jobs)
+			if status, found := earlierVerdict(s, seed+round, out); resuming && found {
+				note(s, seed+round, fmt.Appendf(nil, "== %s --seed %d was played before, with exit %d\n", s.name, seed+round, status), status)
+				continue
 			}
+			taken := min(s.clusters(), jobs)
 			for range taken {
 				slots <- struct{}{}
 			}
@@ -122,13 +137,7 @@ func playAll(chosen []scenario, seed uint64, rounds, jobs int, freshet, out stri
 				for range taken {
 					<-slots
 				}
-				mu.Lock()
-				defer mu.Unlock()
-				fmt.Printf("\n%s", report)
-				if status != held {
-					failures = append(failures, fmt.Sprintf("%s --seed %d (exit %d)", s.name, seed+round, status))
-					worst = max(worst, status)
-				}
+				note(s, seed+round, report, status)
 			})
 			time.Sleep(time.Second) // Starting a cluster is the busiest part of a run.
 		}
@@ -141,8 +150,20 @@ func playAll(chosen []scenario, seed uint64, rounds, jobs int, freshet, out stri
 	return worst
 }
 
+// earlierVerdict returns the worst verdict of a run that out has. One that was interrupted or could not do its job has none.
+func earlierVerdict(s scenario, seed uint64, out string) (status int, found bool) {
+	for _, path := range get(filepath.Glob(filepath.Join(out, fmt.Sprintf("%s-%d-*", s.name, seed), "report.txt"))) {
+		for _, verdict := range []int{held, broken} {
+			if strings.HasPrefix(lastLine(path), fmt.Sprintf("exit %d ", verdict)) {
+				status, found = max(status, verdict), true
+			}
+		}
+	}
+	return status, found
+}
+
 // previousVersion is the last commit in the table of docs/upgrade.md.
-const previousVersion = "172943cd"
+const previousVersion = "cce6a6c3"
 
 // buildPreviousVersion needs the checkout's history.
 func buildPreviousVersion(program string) {
@@ -175,12 +196,15 @@ func sandbox(s scenario, seed uint64, freshet, out string) (report []byte, statu
 	if err := cmd.Start(); err != nil {
 		fatal("cannot make namespaces, which needs root: %v", err)
 	}
+	began := time.Now()
 	watchdog := time.AfterFunc(20*time.Minute, func() { cmd.Process.Kill() })
 	defer watchdog.Stop()
 	cmd.Wait()
 	if status = cmd.ProcessState.ExitCode(); status != held && status != broken {
 		status = unusable
 	}
+	took, busy := time.Since(began), cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime()
+	fmt.Fprintf(&output, "exit %d after %.0f s, on %.1f cores\n", status, took.Seconds(), busy.Seconds()/took.Seconds())
 	must(os.WriteFile(filepath.Join(dir, "report.txt"), output.Bytes(), 0o644))
 	return output.Bytes(), status
 }

@@ -102,7 +102,9 @@ var plants = []plant{
 	}},
 	{"scan", "a scan with a row twice", func(r *Record, t *findings) { a := lastScan(r); a.Rows = append(a.Rows, a.Rows[0]) }},
 	{"scan", "a scan that lacks rows", func(r *Record, t *findings) { a := lastScan(r); a.Rows = a.Rows[20:] }},
-	{"readyz", "/readyz passing between refusals", func(r *Record, t *findings) { r.Probes = append(r.Probes, Probe{aHost, 0, true, true, false}) }},
+	{"readyz", "/readyz passing between refusals", func(r *Record, t *findings) {
+		r.Probes = append(r.Probes, Probe{Host: aHost, Ready: true, Refused: true})
+	}},
 	{"budget", "budgets 3% lower", func(r *Record, t *findings) {
 		leaveOutStandbys(r)
 		for i := range r.Budgets {
@@ -121,7 +123,7 @@ var plants = []plant{
 	}},
 	{"failover", "a Reader that fails beside a good host", func(r *Record, t *findings) {
 		for at := 10 * time.Second; at < r.Settled; at += time.Second {
-			r.Failures = append(r.Failures, Failure{r.Hosts[aHost].Region, at, at, []int{0}, "planted", nil})
+			r.Failures = append(r.Failures, Failure{r.Hosts[aHost].Region, at, at, []int{0}, "planted", nil, true})
 		}
 	}},
 	{"partial", "a Reader that leaves out rows which it could have had", func(r *Record, t *findings) { leaveOut(r, 0, nil) }},
@@ -241,7 +243,7 @@ func leaveOut(r *Record, length time.Duration, denials []Denial) {
 		r.Refusals = append(r.Refusals, Refusal{host, 1, from, true})
 	}
 	for at := from; at <= from+length; at += 50 * time.Millisecond {
-		r.Failures = append(r.Failures, Failure{r.Hosts[aHost].Region, at, at, []int{0, 1}, "planted", denials})
+		r.Failures = append(r.Failures, Failure{r.Hosts[aHost].Region, at, at, []int{0, 1}, "planted", denials, true})
 	}
 }
 

@@ -17,10 +17,16 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/client"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 )
 
 //go:embed clients.py
 var pythonClients string
+
+//go:embed overhear.py
+var pythonOverhearing []byte
 
 // A python is a process that holds the checkout's Python publishers and readers, and makes calls for the audit.
 type python struct {
@@ -52,25 +58,19 @@ type pythonOutcome struct {
 	Tables             map[string]pythonRows
 	Err                string
 	Fenced, Unexpected bool
-	Refusals           []pythonRefusal
+	Statuses           [][]byte // The errors that hosts sent during a lookup, as overhear.py took them from the connections.
 }
 
-// pythonRefusal is what a NotReadyError says of a host's refusal.
-type pythonRefusal struct {
-	Host            string
-	ReadyPartitions []uint32
-}
-
-// denials returns the refusals of a lookup in full, or nil if there was none.
+// denials returns the refusals that were overheard during a lookup.
 func (o pythonOutcome) denials() (denials []Denial) {
-	for _, refusal := range o.Refusals {
-		denial := Denial{Host: refusal.Host}
-		for p := range partitions {
-			if !slices.Contains(refusal.ReadyPartitions, uint32(p)) {
-				denial.Partitions = append(denial.Partitions, p)
-			}
+	for _, encoded := range o.Statuses {
+		sent := status.New(codes.Unknown, "").Proto()
+		must(proto.Unmarshal(encoded, sent))
+		if refusal := notReady(status.ErrorProto(sent)); isOfAPartition(refusal) {
+			denials = append(denials, Denial{refusal.Host, deniedBy(refusal)})
+		} else if refusal != nil {
+			denials = append(denials, Denial{Host: refusal.Host})
 		}
-		denials = append(denials, denial)
 	}
 	return denials
 }
@@ -92,8 +92,10 @@ func (o pythonOutcome) err() error {
 }
 
 func (r *run) startPython() *python {
+	must(os.Mkdir(r.path("python"), 0o755))
+	must(os.WriteFile(r.path("python", "overhear.py"), pythonOverhearing, 0o644))
 	cmd := exec.Command(interpreter, "-c", pythonClients)
-	cmd.Env = append(os.Environ(), "PYTHONPATH="+filepath.Join(checkout, "python", "src"), "PYTHONDONTWRITEBYTECODE=1", "OMP_NUM_THREADS=1")
+	cmd.Env = append(os.Environ(), "PYTHONPATH="+filepath.Join(checkout, "python", "src")+":"+r.path("python"), "PYTHONDONTWRITEBYTECODE=1", "OMP_NUM_THREADS=1")
 	cmd.Stderr = get(os.Create(filepath.Join(r.out, "python.log")))
 	p := &python{input: json.NewEncoder(get(cmd.StdinPipe())), waiting: map[int]chan pythonOutcome{}}
 	output := json.NewDecoder(get(cmd.StdoutPipe()))
@@ -240,7 +242,7 @@ func (r *run) pythonReader(site int, timeout time.Duration) (lookUp func(...quer
 			record.Answers = append(record.Answers, answers...)
 			if outcome.Err != "" || len(missing) > 0 {
 				slices.Sort(missing)
-				record.Failures = append(record.Failures, Failure{sites[site], sent, got, slices.Compact(missing), "in Python: " + outcome.Err, outcome.denials()})
+				record.Failures = append(record.Failures, Failure{sites[site], sent, got, slices.Compact(missing), "in Python: " + outcome.Err, outcome.denials(), true})
 			}
 		})
 	}

@@ -170,16 +170,12 @@ func (r *run) sweepHost(n *node) {
 		r.swept(Answer{Kind: sweep, Host: n.host, Table: table, Partition: p, Sent: sent, Got: got}, all)
 		return nil
 	}
-	// A host is ready while any of its models is, so a probe shows something only if it refuses the second one too.
-	noOtherModelIsReady := func(p int) bool {
-		if !r.layout.ads {
-			return true
+	refusesOtherModels := func(p int) bool {
+		if adsRefused = false; r.layout.ads {
+			ask(r.model.indexOf(adsTable), p)
 		}
-		adsRefused = false
-		ask(r.model.indexOf(adsTable), p)
-		return adsRefused
+		return (!r.layout.ads || adsRefused) && (r.layout.operatedTables[0] == "" || r.refusesOperatedModels(n, &l))
 	}
-	isRefused := func(p int) bool { return notReady(ask(exactTable, p)) != nil && noOtherModelIsReady(p) }
 	for sleep(r.ctx, 25*time.Millisecond) && !n.retired.Load() {
 		if !l.connect(r, n, "reader", "host") {
 			refusal := Refusal{Host: n.host, Sent: r.now()}
@@ -206,14 +202,9 @@ func (r *run) sweepHost(n *node) {
 			if time.Since(l.process.started) > 2*time.Second {
 				due[p] = time.Now().Add(200 * time.Millisecond)
 			}
-			if time.Since(lastProbe) > 500*time.Millisecond && noOtherModelIsReady(p) {
+			if time.Since(lastProbe) > 500*time.Millisecond {
 				lastProbe = time.Now()
-				probe := Probe{Host: n.host, Sent: r.now(), Ready: readyz(n) == "", Refused: isRefused(p)}
-				r.update(func(record *Record) { record.Probes = append(record.Probes, probe) })
-				if probe.Refused {
-					probe = Probe{Host: n.host, Sent: r.now(), ByGRPC: true, Ready: l.healthy(), Refused: isRefused(p)}
-					r.update(func(record *Record) { record.Probes = append(record.Probes, probe) })
-				}
+				r.probeReadiness(n, &l, func() error { return ask(exactTable, p) }, func() bool { return refusesOtherModels(p) })
 			}
 			if time.Since(lastLog) > 5*time.Second {
 				lastLog = time.Now()
@@ -257,33 +248,59 @@ func (r *run) scanHost(n *node) {
 	}
 }
 
+// lastReads is how often a sweep of the origin comes round in the last 3 s of a run, on cores with room.
+const lastReads = 3
+
 // sweepOrigin reads all rows from the origin, again and again, through any of its nodes.
+// On busy cores it comes round too seldom. So it ends by making up the reads of any partition that has yet to answer since the run settled.
 func (r *run) sweepOrigin() {
 	lines := map[*node]*line{}
 	random := r.stream("origin reads")
-	for p := 0; sleep(r.ctx, 80*time.Millisecond); p = (p + 1) % partitions {
+	var readsSinceSettled [mostPartitions]int
+	read := func(p int) {
+		var settled bool
+		r.update(func(record *Record) { settled = record.Settled > 0 })
+		if settled {
+			readsSinceSettled[p]++
+		}
 		n := pick(random, r.origins())
 		if lines[n] == nil {
 			lines[n] = &line{}
 		}
 		if !lines[n].connect(r, n, "operator", "origin") {
-			continue
+			return
 		}
 		for table := range int(r.model.listed.Load()) {
-			if !r.readOrigin(lines[n], table, p) {
-				break
+			if err := r.readOrigin(lines[n], table, p); err != nil {
+				if settled {
+					r.observef("%s did not answer for partition %d of %s: %v", n, p, r.model.tables[table].name, err)
+				}
+				return
+			}
+		}
+		if settled {
+			readsSinceSettled[p] = lastReads
+		}
+	}
+	for p := 0; sleep(r.ctx, 80*time.Millisecond); p = (p + 1) % partitions {
+		read(p)
+	}
+	for p := range partitions {
+		for range lastReads {
+			if readsSinceSettled[p] < lastReads {
+				read(p)
 			}
 		}
 	}
 }
 
-func (r *run) readOrigin(l *line, table, p int) bool {
-	ctx, cancel := context.WithTimeout(r.ctx, time.Second)
+func (r *run) readOrigin(l *line, table, p int) error {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	rows := r.model.cells[table][p]
 	size := len(rows)
 	if size == 0 {
-		return true
+		return nil
 	} else if r.model.tables[table].dimension == 0 {
 		size = 1
 	}
@@ -292,7 +309,7 @@ func (r *run) readOrigin(l *line, table, p int) bool {
 	for chunk := range slices.Chunk(rows, size) {
 		response, err := freshetv1.NewPublishServiceClient(l).Read(ctx, &freshetv1.ReadRequest{Table: r.model.tables[table].name, Ids: r.model.ids(chunk)})
 		if err != nil {
-			return false
+			return err
 		}
 		for i, row := range chunk {
 			s := Seen{Row: row, Version: response.Versions[i]}
@@ -304,7 +321,7 @@ func (r *run) readOrigin(l *line, table, p int) bool {
 	}
 	a.Got = r.now()
 	r.swept(a, all)
-	return true
+	return nil
 }
 
 // startRankers starts a ranker in each region for each client.
@@ -400,18 +417,23 @@ func (r *run) overhear(ctx context.Context, method string, request, reply any, c
 			defer heard.mu.Unlock()
 			heard.answerers = append(heard.answerers, conn.Target())
 		} else if refusal := notReady(err); refusal != nil {
-			denial := Denial{Host: r.whichOf(refusal.Host, conn.Target())}
-			for p := range partitions {
-				if !slices.Contains(refusal.ReadyPartitions, uint32(p)) || p == int(refusal.Partition) {
-					denial.Partitions = append(denial.Partitions, p)
-				}
-			}
+			denial := Denial{r.whichOf(refusal.Host, conn.Target()), deniedBy(refusal)}
 			heard.mu.Lock()
 			defer heard.mu.Unlock()
 			heard.list = append(heard.list, denial)
 		}
 	}
 	return err
+}
+
+// deniedBy returns the partitions that a refusal does not offer.
+func deniedBy(refusal *freshetv1.NotReady) (denied []int) {
+	for p := range partitions {
+		if !slices.Contains(refusal.ReadyPartitions, uint32(p)) || p == int(refusal.Partition) {
+			denied = append(denied, p)
+		}
+	}
+	return denied
 }
 
 // whichOf returns the audit's name for the host that gave a name, from one of some addresses.
@@ -510,7 +532,7 @@ func (r *run) goReader(site int, timeout time.Duration, by transport) (lookUp fu
 			}
 			if err != nil || len(missing) > 0 {
 				slices.Sort(missing)
-				failure := Failure{sites[site], sent, got, slices.Compact(missing), fmt.Sprint(err), heard.all()}
+				failure := Failure{sites[site], sent, got, slices.Compact(missing), fmt.Sprint(err), heard.all(), by == byGRPC}
 				if by == byDirectConnections {
 					failure.Err = "by direct connections: " + failure.Err
 					failure.Denials = denialsIn(failure.Err, record.Hosts)

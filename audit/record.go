@@ -19,6 +19,7 @@ type Record struct {
 	Bound time.Duration
 	// BoundSince is when the bound came into force, if it was off before.
 	BoundSince moment
+	Groups     int
 	Tables     []Table
 	Rows       []Row
 	Hosts      []Host // Hosts[origin] stands for the origin's Read.
@@ -48,14 +49,15 @@ type Record struct {
 	Budgets []Budget
 	Paces   []Budget // Times in which a link loses no packet, so that its senders' pace shows on the wire.
 
-	Losses    []Span   // Publishes that overlap one may be lost: the scenario destroyed every copy.
-	Overrides []moment // When each `freshet override` returned, or each `freshet resume` that may have raised the versions.
-	Resumes   []moment // Those of them that were a resume.
-	Calms     []Calm
-	Waits     []Wait
-	Crashes   []string
-	Lifecycle string // The breach that ended package lifecycle's steps, if any did.
-	Settled   moment // From here on nothing was written, and every host had had time to catch up.
+	Losses         []Span   // Publishes that overlap one may be lost: the scenario destroyed every copy.
+	Overrides      []moment // When each `freshet override` returned, or each `freshet resume` that may have raised the versions.
+	Resumes        []moment // Those of them that were a resume.
+	FurtherResumes []FurtherResume
+	Calms          []Calm
+	Waits          []Wait
+	Crashes        []string
+	Lifecycle      string // The breach that ended package lifecycle's steps, if any did.
+	Settled        moment // From here on nothing was written, and every host had had time to catch up.
 
 	Faults   map[string]int
 	Lookups  int           // By the Go Reader, failed or not.
@@ -87,6 +89,12 @@ type Host struct {
 }
 
 type Span struct{ From, To moment }
+
+// A FurtherResume is an era beyond its first that one `freshet resume` may have begun in a group. See furtherResumes.
+type FurtherResume struct {
+	Group int
+	End   moment // Of the command.
+}
 
 // A Batch is one publish. Writer, Epoch and Sequence give the order in which it was submitted.
 type Batch struct {
@@ -155,15 +163,18 @@ type Probe struct {
 	Sent           moment
 	Ready, Refused bool
 	ByGRPC         bool // It was the health check of gRPC instead.
+	OtherModel     bool // A model other than base was not refused both before and after it.
+	Starting       bool // Base was still catching up after a start, which was less than a target ago.
 }
 
-// A Failure is a lookup that the Go Reader could not complete.
+// A Failure is a lookup that a Reader could not complete.
 type Failure struct {
 	Region     string
 	Sent, Got  moment
 	Partitions []int
 	Err        string
 	Denials    []Denial // The refusals that the Reader was given during the lookup.
+	Overheard  bool     // Denials were taken from its connections, so that nothing in Err can stand for one.
 }
 
 // A Denial is a host's own word, to a Reader, that it could not answer for some partitions.

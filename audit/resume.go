@@ -4,8 +4,11 @@ package main
 
 import (
 	"cmp"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -28,4 +31,54 @@ func (r *run) resumeWhenAsked() {
 			}
 		}
 	}
+}
+
+var resumeLine = regexp.MustCompile(`resumed on an operator's word.* group=(\d+) `)
+
+// loggedResumes returns the group of each resume that an origin node has logged, in all its lives.
+func (r *run) loggedResumes(n *node) (groups []int) {
+	log, _ := os.ReadFile(filepath.Join(r.out, n.name+".log"))
+	for _, match := range resumeLine.FindAllSubmatch(log, -1) {
+		groups = append(groups, get(strconv.Atoi(string(match[1]))))
+	}
+	return groups
+}
+
+// resumer is what one origin node did during one `freshet resume`.
+type resumer struct {
+	groups         []int // Those that it logged as resumed.
+	ended, started bool  // What became of its process.
+}
+
+// watchResume is called as that command begins. The function that it returns is called at its end.
+func (r *run) watchResume() func() []resumer {
+	nodes := r.origins()
+	lives, logged := make([]*process, len(nodes)), make([]int, len(nodes))
+	for i, n := range nodes {
+		lives[i], logged[i] = n.alive(), len(r.loggedResumes(n))
+	}
+	return func() (resumers []resumer) {
+		for i, n := range nodes {
+			life := n.alive()
+			resumers = append(resumers, resumer{r.loggedResumes(n)[logged[i]:], lives[i] != nil && life != lives[i], life != nil && life != lives[i]})
+		}
+		return resumers
+	}
+}
+
+// furtherResumes returns how many eras beyond the first one command may have begun in a group.
+// The command asks again if its word is lost with a leader, or with a member that restarts. Otherwise a second era is a breach.
+func furtherResumes(resumers []resumer, group int) int {
+	logged, unlogged, leaders, restarts := 0, 0, 0, false
+	for _, node := range resumers {
+		own := count(node.groups, func(g int) bool { return g == group })
+		logged, leaders, restarts = logged+own, leaders+min(own, 1), restarts || node.ended || node.started
+		if own == 0 && node.ended { // It may have been killed between its entry and its line.
+			unlogged++
+		}
+	}
+	if logged == 0 || leaders == 1 && !restarts {
+		return 0
+	}
+	return logged + unlogged - 1
 }

@@ -24,6 +24,14 @@ type scenario struct {
 	plant       bool // If all held, plant false entries in its record.
 }
 
+// clusters is how many places of --jobs it takes.
+func (s scenario) clusters() int {
+	if s.large {
+		return 2
+	}
+	return 1
+}
+
 const (
 	second = time.Second
 	length = 100 * second // Of most scenarios' faults.
@@ -107,6 +115,7 @@ var scenarios = []scenario{
 	}},
 	{name: "lopsided", about: "the way back to the origin has a twelfth of the budget, through restarts and cuts", layout: with(direct, lopsided), play: strainLinks},
 	{name: "cold-starts", about: "the origin loses power after a relay has died, and together with one; it must wait only for the second", layout: with(either, small, disks, longBound), play: coldStarts},
+	{name: "resume-interrupted", about: "a leader is killed just as it has taken an operator's resume", layout: with(direct, small, disks, threeOrigins, longBound), play: resumeInterrupted},
 	{name: "restore-hidden", about: "the origin is restored while the only region that is ahead is down; it may acknowledge nothing until it is reopened", layout: with(direct, small, disks, longBound), play: restoreHidden},
 	{name: "restore-and-wipe", about: "the origin is restored from an older backup, and then one relay or host at a time loses its folder", layout: with(either, small), play: restoreAndWipe},
 	{name: "restore-unseen", about: "the origin is restored from an older backup, and a relay loses its folder while its sibling is away", layout: with(either, small), play: restoreUnseen},

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -24,6 +25,8 @@ const coresForAMutant = 2
 type options struct {
 	Names []string `arg:"" optional:"" help:"Plant only the mutants whose names have one of these in them, such as budget/ or disk-sync."`
 	Jobs  int      `default:"${jobs}" help:"How many to try at once."`
+	Part  string   `default:"1/1" help:"Try only one part of them, such as 2/4. Mutants with the same test are in the same part."`
+	Skip  []string `type:"existingfile" help:"Leave out those that these outputs of earlier runs call caught."`
 	// Verbose shows that a test failed for the planted reason. It is off by default because the output is long. Turn it on when writing
 	// a mutant. Nothing was measured. See journal/planted-bugs.md.
 	Verbose bool `short:"v" help:"Print how each test failed."`
@@ -45,6 +48,12 @@ func main() {
 func (o options) run(ctx context.Context, root string, out io.Writer) error {
 	mutants, err := o.choose(root)
 	if err != nil {
+		return err
+	}
+	if mutants, err = partOf(mutants, cmp.Or(o.Part, "1/1")); err != nil {
+		return err
+	}
+	if mutants, err = withoutCaught(mutants, o.Skip); err != nil {
 		return err
 	}
 	scratch, err := os.MkdirTemp("", "freshet-mutants-")
@@ -111,6 +120,37 @@ func (o options) choose(root string) ([]mutant, error) {
 	return slices.DeleteFunc(all, func(m mutant) bool {
 		return !slices.ContainsFunc(o.Names, func(name string) bool { return strings.Contains(m.name, name) })
 	}), nil
+}
+
+// partOf deals the mutants out by their tests, so that each test is run without a bug in only one part.
+func partOf(mutants []mutant, part string) ([]mutant, error) {
+	var number, parts int
+	if _, err := fmt.Sscanf(part, "%d/%d", &number, &parts); err != nil || number < 1 || number > parts {
+		return nil, fmt.Errorf("there is no part %q: give one such as 2/4", part)
+	}
+	partOfTest, sizes := map[test]int{}, make([]int, parts)
+	var chosen []mutant
+	for _, m := range mutants {
+		if _, dealt := partOfTest[m.test]; !dealt {
+			partOfTest[m.test] = slices.Index(sizes, slices.Min(sizes))
+		}
+		if sizes[partOfTest[m.test]]++; partOfTest[m.test] == number-1 {
+			chosen = append(chosen, m)
+		}
+	}
+	return chosen, nil
+}
+
+// withoutCaught leaves out the mutants that earlier reports call caught.
+func withoutCaught(mutants []mutant, reports []string) ([]mutant, error) {
+	for _, report := range reports {
+		text, err := os.ReadFile(report)
+		if err != nil {
+			return nil, err
+		}
+		mutants = slices.DeleteFunc(mutants, func(m mutant) bool { return strings.Contains("\n"+string(text), "\ncaught  "+m.name+" ") })
+	}
+	return mutants, nil
 }
 
 // report prints results as they come.

@@ -126,6 +126,40 @@ func TestOnlyATestThatFailsForTheBugCatchesIt(t *testing.T) {
 	}
 }
 
+func TestThePartsHaveEachMutantOnce(t *testing.T) {
+	all, err := load("..")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var dealt []mutant
+	for _, part := range []string{"1/3", "2/3", "3/3"} {
+		some, err := partOf(all, part)
+		if err != nil || len(some) < len(all)/4 {
+			t.Fatalf("%s has %d of %d: %v", part, len(some), len(all), err)
+		}
+		dealt = append(dealt, some...)
+	}
+	if len(dealt) != len(all) || slices.ContainsFunc(all, func(m mutant) bool { return !slices.Contains(dealt, m) }) {
+		t.Errorf("the parts have %d, which are not the %d", len(dealt), len(all))
+	}
+	if _, err := partOf(all, "4/3"); err == nil {
+		t.Error("there is a fourth part of three")
+	}
+}
+
+func TestOnlyWhatAnEarlierRunCaughtIsSkipped(t *testing.T) {
+	mutants := []mutant{{name: "fresh/caught-too"}, {name: "fresh/survived"}, {name: "fresh/caught"}}
+	var printed strings.Builder
+	earlier := &report{out: &printed}
+	earlier.add(mutants[0], "", nil)
+	earlier.add(mutants[1], "", errSurvived)
+	folder := t.TempDir()
+	write(t, folder, "report", printed.String())
+	if left, err := withoutCaught(slices.Clone(mutants), []string{filepath.Join(folder, "report")}); err != nil || !slices.Equal(left, mutants[1:]) {
+		t.Errorf("got %v and %v", left, err)
+	}
+}
+
 func write(t *testing.T, root, name, text string) {
 	t.Helper()
 	path := filepath.Join(root, name)

@@ -272,13 +272,19 @@ func TestTrainersThatOpenTogetherSendTheirFirstBatchesOnce(t *testing.T) {
 }
 
 func TestTheRecordAgreesWithAPlainList(t *testing.T) {
+	t.Run("it keeps every row", func(t *testing.T) { compareWithAPlainList(t, recentRows{keepFor: time.Hour}) })
+	t.Run("it forgets, and its rows' numbers wrap round", func(t *testing.T) {
+		compareWithAPlainList(t, recentRows{keepFor: 250 * time.Millisecond, first: math.MaxUint32 - 100_000})
+	})
+}
+
+func compareWithAPlainList(t *testing.T, record recentRows) {
 	type named struct {
 		request
 		at  time.Duration
 		ids []uint64
 	}
 	random := rand.New(rand.NewPCG(1, 2))
-	record := recentRows{keepFor: 250 * time.Millisecond, first: math.MaxUint32 - 100_000} // its rows' numbers wrap round
 	var all []named
 	outcomes := map[bool]int{}
 	for now := time.Second; now < 2*time.Second; now += time.Duration(random.IntN(2)) * time.Millisecond {
