@@ -131,7 +131,7 @@ func (v *findings) print(w io.Writer) (status int) {
 		fmt.Fprintf(w, "%d lookups lacked rows that their hosts refused between two sweeps\n", v.excused)
 	}
 	if len(v.FurtherResumes) > 0 {
-		fmt.Fprintf(w, "resumes that lost a leader or a member may have begun %d further eras\n", len(v.FurtherResumes))
+		fmt.Fprintf(w, "resumes that lost a leader or a member began %d further eras\n", len(v.FurtherResumes))
 	}
 	if v.readyForOthers > 0 {
 		fmt.Fprintf(w, "%d probes of readiness passed for another model while base was refused\n", v.readyForOthers)

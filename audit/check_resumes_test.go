@@ -57,18 +57,22 @@ func TestALossOrAStepBackwardIsCaughtAfterAResume(t *testing.T) {
 }
 
 func TestOneCommandRaisesAFurtherEraOnlyInAGroupThatLostItsWord(t *testing.T) {
-	once, twice := []int{0}, []int{0, 0}
+	one, two, three := []loggedResume{{0, 1}}, []loggedResume{{0, 2}}, []loggedResume{{0, 3}}
+	twice := append(one, two...)
 	for _, c := range []struct {
 		name     string
 		resumers []resumer
 		eras     uint64
 	}{
-		{"nothing went wrong", []resumer{{groups: once}, {}}, 1},
-		{"one leader did it twice, for no reason", []resumer{{groups: twice}, {}}, 1},
-		{"it did so as another member restarted", []resumer{{groups: twice}, {started: true}}, 2},
-		{"two leaders did it", []resumer{{groups: once, ended: true}, {groups: once}}, 2},
-		{"a leader may have died before it could log it", []resumer{{ended: true}, {groups: once}}, 2},
-		{"two leaders did it in another group", []resumer{{groups: []int{0, 1}}, {groups: []int{1}}}, 1},
+		{"nothing went wrong", []resumer{{during: one}, {}}, 1},
+		{"one entry skipped an era", []resumer{{during: two}, {started: true}}, 1},
+		{"one leader did it twice, for no reason", []resumer{{during: twice}, {}}, 1},
+		{"it did so as another member restarted", []resumer{{during: twice}, {started: true}}, 2},
+		{"two leaders did it", []resumer{{during: one, ended: true}, {during: two}}, 2},
+		{"a leader died before it could log it", []resumer{{ended: true}, {during: two}}, 2},
+		{"the next one skipped an era too", []resumer{{ended: true}, {during: three}}, 2},
+		{"a node died that had not done it", []resumer{{before: one, ended: true}, {during: two}}, 1},
+		{"two leaders did it in another group", []resumer{{during: []loggedResume{{0, 1}, {1, 1}}}, {during: []loggedResume{{1, 2}}}}, 1},
 	} {
 		for shown := uint64(1); shown <= 3; shown++ {
 			r := &Record{Groups: 2, Tables: []Table{{}}, Rows: []Row{{Partition: 2}}, Hosts: []Host{{}, {Retired: true}}, BoundSince: never,

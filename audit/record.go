@@ -90,7 +90,7 @@ type Host struct {
 
 type Span struct{ From, To moment }
 
-// A FurtherResume is an era beyond its first that one `freshet resume` may have begun in a group. See furtherResumes.
+// A FurtherResume is an era beyond its first that one `freshet resume` began in a group. See furtherResumes.
 type FurtherResume struct {
 	Group int
 	End   moment // Of the command.

@@ -33,52 +33,67 @@ func (r *run) resumeWhenAsked() {
 	}
 }
 
-var resumeLine = regexp.MustCompile(`resumed on an operator's word.* group=(\d+) `)
+var resumeLine = regexp.MustCompile(`resumed on an operator's word.* group=(\d+) .*version=(\d+)\n`)
 
-// loggedResumes returns the group of each resume that an origin node has logged, in all its lives.
-func (r *run) loggedResumes(n *node) (groups []int) {
+type loggedResume struct{ group, era int }
+
+// loggedResumes returns those that an origin node has logged, in all its lives.
+func (r *run) loggedResumes(n *node) (resumes []loggedResume) {
 	log, _ := os.ReadFile(filepath.Join(r.out, n.name+".log"))
 	for _, match := range resumeLine.FindAllSubmatch(log, -1) {
-		groups = append(groups, get(strconv.Atoi(string(match[1]))))
+		resumes = append(resumes, loggedResume{get(strconv.Atoi(string(match[1]))), int(get(strconv.ParseUint(string(match[2]), 10, 64)) / era)})
 	}
-	return groups
+	return resumes
 }
 
-// resumer is what one origin node did during one `freshet resume`.
+// resumer is what one origin node did before one `freshet resume`, and during it.
 type resumer struct {
-	groups         []int // Those that it logged as resumed.
-	ended, started bool  // What became of its process.
+	before, during []loggedResume
+	ended, started bool // What became of its process meanwhile.
 }
 
 // watchResume is called as that command begins. The function that it returns is called at its end.
 func (r *run) watchResume() func() []resumer {
 	nodes := r.origins()
-	lives, logged := make([]*process, len(nodes)), make([]int, len(nodes))
+	lives, before := make([]*process, len(nodes)), make([][]loggedResume, len(nodes))
 	for i, n := range nodes {
-		lives[i], logged[i] = n.alive(), len(r.loggedResumes(n))
+		lives[i], before[i] = n.alive(), r.loggedResumes(n)
 	}
 	return func() (resumers []resumer) {
 		for i, n := range nodes {
 			life := n.alive()
-			resumers = append(resumers, resumer{r.loggedResumes(n)[logged[i]:], lives[i] != nil && life != lives[i], life != nil && life != lives[i]})
+			resumers = append(resumers, resumer{before[i], r.loggedResumes(n)[len(before[i]):], lives[i] != nil && life != lives[i], life != nil && life != lives[i]})
 		}
 		return resumers
 	}
 }
 
-// furtherResumes returns how many eras beyond the first one command may have begun in a group.
+// furtherResumes returns how many eras beyond the first one command began in a group.
 // The command asks again if its word is lost with a leader, or with a member that restarts. Otherwise a second era is a breach.
+// A node can be killed between its entry and its line, and then the eras of the others' lines have a gap.
 func furtherResumes(resumers []resumer, group int) int {
-	logged, unlogged, leaders, restarts := 0, 0, 0, false
+	inGroup := func(resumes []loggedResume) (lines, lastEra int) {
+		for _, each := range resumes {
+			if each.group == group {
+				lines, lastEra = lines+1, max(lastEra, each.era)
+			}
+		}
+		return lines, lastEra
+	}
+	var logged, killedSilent, leaders, eraBefore, eraAfter int
+	restarts := false
 	for _, node := range resumers {
-		own := count(node.groups, func(g int) bool { return g == group })
-		logged, leaders, restarts = logged+own, leaders+min(own, 1), restarts || node.ended || node.started
-		if own == 0 && node.ended { // It may have been killed between its entry and its line.
-			unlogged++
+		_, before := inGroup(node.before)
+		lines, after := inGroup(node.during)
+		eraBefore, eraAfter = max(eraBefore, before), max(eraAfter, after)
+		logged, leaders, restarts = logged+lines, leaders+min(lines, 1), restarts || node.ended || node.started
+		if lines == 0 && node.ended {
+			killedSilent++
 		}
 	}
 	if logged == 0 || leaders == 1 && !restarts {
 		return 0
 	}
-	return logged + unlogged - 1
+	gap := max(eraAfter-eraBefore-logged, 0)
+	return logged + min(gap, killedSilent) - 1
 }
