@@ -257,6 +257,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Features meet in the audit, one step at a time](features-meet-in-the-audit.md)
 - [Tests that were replaced](tests-that-were-replaced.md)
 - [A check of the checkers and tests that changed with receipts and resumes](a-check-of-changed-checkers.md)
+- [The audit's false alarms, and a check that trusted the reader](the-audits-false-alarms.md)
 - [A check of the arguments about freezes, imports and checkpoints, and of the tests beside them](a-check-of-the-last-arguments.md)
 - [Tries at breaking the C library, the names of runs and the rule for numbers](tries-against-the-clients-again.md)
 - [The region's simulations on many seeds](many-seeds.md)

@@ -8,7 +8,7 @@ It had nine cores, which other work kept overloaded throughout. So these runs sa
 - [A tail left a change to the backlog](bugs/1010-tail-leaves-a-change-to-the-backlog.md), which gave wrong answers for a moment. Only reading found it. Neither the recorder nor the simulation below saw it on the unfixed code.
 - [A rescue brought back the receipt of a dropped table](bugs/1012-rescue-brings-back-a-dropped-receipt.md).
 - [The lab's chaos named no release](bugs/1011-lab-names-no-release.md).
-- **The audit's `readyz` checker can accuse a host wrongly in `lifecycle`, and that is not mended.** A host passes `/readyz` while any of its models is ready, once a target has gone by since its start. The checker asks only `base` and `ads`, and that scenario has two other models.
+- **The audit's `readyz` checker can accuse a host wrongly in `lifecycle`, and that was [mended later](the-audits-false-alarms.md).** A host passes `/readyz` while any of its models is ready, once a target has gone by since its start. The checker asks only `base` and `ads`, and that scenario has two other models.
   It reported four probes of a host that had started 23 s earlier, under a target of 20 s, and still refused a partition of `base`. The record does not have the other models' answers. The checker should ask them too.
 
 ## A recorder that holds each row to the frontier

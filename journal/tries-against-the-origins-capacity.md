@@ -24,6 +24,8 @@ No run lost power while at capacity, and none showed that history's files were w
 
 ## Left as it is
 
+The first two were [mended later](the-audits-false-alarms.md).
+
 - **The audit can raise a false alarm after a resume.** `clocks` failed `published` on seed 41001. The logs show that one `freshet resume` raised two eras, as it may: it asks again until a quorum has its word. The checker allows one era for each command.
   With one more allowed, the whole record held. The checker is unchanged. A replacement that is as strict would count the resumes that the origin has logged.
 - **The audit takes a Python reader's word for the partitions that a host refused,** where it overhears a Go reader's calls. So a reader that misread the list would be excused, though only for the moment that the checker allows any refusal. The reader's own test checks the list.
