@@ -148,6 +148,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An overloaded origin takes rows last](taking-rows-last.md)
 - [An origin that does not collapse](an-origin-that-does-not-collapse.md)
 - [Slow machines among many](slow-machines-among-many.md)
+- [Remembering slow machines](remembering-slow-machines.md)
 - [A thousand tables, and a relay's restart](many-tables-and-quick-restarts.md)
 - [What the origin holds beside its rows](the-origins-memory.md)
 - [What an idle host costs](two-thousand-hosts.md)
@@ -190,6 +191,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Separate machines](separate-machines.md)
 - [Three million rows a second](three-million-rows.md)
 - [Toward the full rate](the-full-rate.md)
+- [A scenario of a thousand trainers](a-scenario-of-a-thousand-trainers.md)
 - [A slice that keeps time](a-slice-that-keeps-time.md)
 - [A lab that goes first](a-lab-that-goes-first.md)
 - [A lab that drives a million rows a second](a-faster-lab.md)
