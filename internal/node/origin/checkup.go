@@ -86,7 +86,7 @@ func (c *checkup) glance(now time.Duration, node *group.Node, sample fitness.Sam
 		node.SetFitness(fresh)
 	}
 	if isUrgent {
-		node.HurryFitness()
+		node.HurryFitness(now)
 	}
 }
 

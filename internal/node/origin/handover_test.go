@@ -41,9 +41,9 @@ func BenchmarkHandOver(b *testing.B) {
 		time.Sleep(3 * time.Second) // a new leader does not hand over
 		slowest = append(slowest, 0)
 		publishUntil(func() bool {
-			o.groups.Do(func(node *group.Node, _ time.Duration) {
+			o.groups.Do(func(node *group.Node, now time.Duration) {
 				node.SetFitness(&fitness.Report{Yielding: true})
-				node.HurryFitness()
+				node.HurryFitness(now)
 			})
 			return !leads()
 		})

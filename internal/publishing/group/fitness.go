@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/larkfeed/freshet/internal/publishing/fitness"
 )
 
@@ -23,13 +25,33 @@ const (
 // SetFitness sets the node's judgement of itself. The report must not be changed afterwards.
 func (n *Node) SetFitness(report *fitness.Report) { n.fitness = report }
 
-// HurryFitness has the next tick tell the other nodes of the report, and so also find a successor for a group that has been shed.
-func (n *Node) HurryFitness() {
+// HurryFitness has the next tick tell the other nodes of the report, and begins to hand over a group that has been shed.
+func (n *Node) HurryFitness(now time.Duration) {
 	for _, g := range n.groups {
-		if g.member != nil {
-			g.askAt = 0
+		m := g.member
+		if m == nil {
+			continue
+		}
+		g.askAt = 0
+		if n.err == nil && g.busy == "" && m.phase == running && m.leadership != nil && m.leadership.leaveIfUnfit(now) {
+			m.drive(now)
 		}
 	}
+}
+
+// leaveIfUnfit begins a handover on the members' last answers, and reports whether it did.
+// A slow node does not wait for the next ones: each round trip through its queues holds up all trainers.
+func (l *leadership) leaveIfUnfit(now time.Duration) bool {
+	m := l.member
+	if !m.unfit() || !m.established() || m.raft.BasicStatus().LeadTransferee != raft.None {
+		return false
+	}
+	for _, s := range m.membership.Seats {
+		if h, answered := m.answers[s.Node]; answered && h.ID == s.ID && !h.differs && now-h.at < 2*askIdly && l.beginHandover(now, h.answer) {
+			return true
+		}
+	}
+	return false
 }
 
 // FitnessOfOthers returns, by name, what the nodes that share a group with this one have lately said of themselves.
@@ -101,11 +123,16 @@ func (l *leadership) hasSoundHeir(now time.Duration) bool {
 }
 
 // hasBetterSuccessor reports whether a fit voter has clearly more room for the group than the one in some seat.
+// One that could not take it at once counts only against a machine that is suspect.
 func (l *leadership) hasBetterSuccessor(now time.Duration, place int) bool {
 	m := l.member
 	reportOf := func(s seat) *fitness.Report { return m.node.othersFitness[s.Node].report }
+	report := reportOf(m.membership.Seats[place])
 	return slices.ContainsFunc(m.membership.Seats[:], func(other seat) bool {
-		return l.isFitVoter(now, other) && reportOf(m.membership.Seats[place]).HasLessRoomThan(reportOf(other))
+		if !l.isFitVoter(now, other) || !report.HasLessRoomThan(reportOf(other)) {
+			return false
+		}
+		return m.answers[other.Node].Warm && l.keepsUp(other.ID) || report.IsSuspect() && !reportOf(other).IsSuspect()
 	})
 }
 

@@ -100,6 +100,7 @@ func (l *leadership) lead(now time.Duration) {
 	} else if !slices.ContainsFunc(m.membership.Seats[:], func(s seat) bool { return l.isFitVoter(now, s) }) {
 		l.aloneAt = now
 	}
+	l.leaveIfUnfit(now)
 	if !l.outreached(now) {
 		l.furthestAt = now
 	}
@@ -132,11 +133,18 @@ func (l *leadership) keepsUp(id uint64) bool {
 
 // handOver passes leadership to a voter that has just answered, if it would lead better.
 func (l *leadership) handOver(now time.Duration, a *answer) {
-	place := slices.IndexFunc(l.member.membership.Seats[:], func(s seat) bool { return s.ID == a.ID && s.Voter })
-	if place >= 0 && now-l.began > settleTime && l.wouldLeadBetter(now, a, place) && l.keepsUp(a.ID) {
-		l.transfer(now, a.ID)
+	if l.beginHandover(now, a) {
 		l.member.drive(now)
 	}
+}
+
+func (l *leadership) beginHandover(now time.Duration, a *answer) bool {
+	place := slices.IndexFunc(l.member.membership.Seats[:], func(s seat) bool { return s.ID == a.ID && s.Voter })
+	if place < 0 || now-l.began <= settleTime || !l.wouldLeadBetter(now, a, place) || !l.keepsUp(a.ID) {
+		return false
+	}
+	l.transfer(now, a.ID)
+	return true
 }
 
 // wouldLeadBetter compares this leader with the member in a seat. Fitness counts

@@ -116,11 +116,24 @@ func TestANodeHandsOverOnlyTheGroupThatItHasShedAndGetsItBack(t *testing.T) {
 		w.await(10*time.Second, leadsExactly(0, 3))
 		w.run(3 * time.Second)
 		first.process.node.SetFitness(&fitness.Report{Shed: []int{3}})
-		first.process.node.HurryFitness()
+		first.process.node.HurryFitness(first.process.clock())
 		w.await(2*time.Second, leadsExactly(0))
 		w.run(5 * time.Second)
 		w.await(time.Millisecond, leadsExactly(0))
 		first.declare(fitness.Healthy)
 		w.await(10*time.Second, leadsExactly(0, 3))
+	})
+}
+
+func TestAnUnfitLeaderHandsOverWithoutWaitingForItsNextQuestion(t *testing.T) {
+	script(t, 3, 1, func(w *world) {
+		first := w.machines[0]
+		for round := range time.Duration(5) {
+			w.await(10*time.Second, w.leads(first))
+			w.run(3*time.Second + round*100*time.Millisecond)
+			first.declare(fitness.Sick)
+			w.await(200*time.Millisecond, w.leadsOnly(first, 0))
+			first.declare(fitness.Healthy)
+		}
 	})
 }
