@@ -15,6 +15,8 @@ const (
 	glanceEvery = interval / 4
 	// shedPublish is the wait from which a group is worth a change of leader.
 	shedPublish = 150 * time.Millisecond
+	// routineCommit is how much of a [Sample.Commit] may be only the time since the last heartbeat.
+	routineCommit = 200 * time.Millisecond
 	// glancesToShed in a row must have found a queue, for each group that goes. That gives the last one time to move.
 	// One is enough if a group has just gone, and the queue grows all the same.
 	glancesToShed = 2
@@ -27,7 +29,7 @@ type shedding struct {
 	// groups are in the order in which they went. The slice is shared with reports, and never changed.
 	groups []int
 
-	// glanced is the last glance, and calm the last before those that found a queue, of which there have been strained.
+	// glanced is the last glance, and calm the last before those that found a queue. strained counts them, since a group last went.
 	glanced, calm moment
 	strained      int
 	// shedAt is when a group last went.
@@ -57,8 +59,10 @@ func (j *Judge) Glance(now time.Duration, sample Sample, others func() map[strin
 		return nil, false
 	}
 	pace, previous, before := present.paceSince(s.glanced), s.glanced, s.waited
+	// A very slow node finishes nothing in so short a time, so what is still waiting counts too.
+	pace.Publish = max(pace.Publish, sample.Commit-routineCommit)
 	if pace.Publish == 0 && s.strained > 0 && now-s.glanced.at < interval {
-		return nil, false // a slow node may finish nothing in so short a time
+		return nil, false
 	}
 	worsensAfterShedding := s.shedAt == s.glanced.at && pace.Publish > before
 	s.glanced, s.waited = present, pace.Publish
@@ -99,7 +103,7 @@ func (j *Judge) shedIfSlow(now time.Duration, own Vitals, sample Sample, peers [
 	if !isRelapse && (j.state != Healthy || !found) || j.slowness.examine(own, peers).severity <= 0 {
 		return false
 	}
-	s.calm, s.strained, s.shedAt = s.glanced, 0, now
+	s.strained, s.shedAt = 0, now
 	if isRelapse {
 		j.fallSick(now, j.slowness.evidence, true)
 		return true

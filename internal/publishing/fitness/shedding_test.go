@@ -25,10 +25,12 @@ type shedder struct {
 	queued      time.Duration
 	// queuesOutside has publishes wait before they are proposed.
 	queuesOutside bool
-	slowdown      health.Slowdown
-	stolen        float64
-	heirless      []int
-	peer          fitness.Vitals
+	// finishesNothing has no publish end while there is a queue.
+	finishesNothing bool
+	slowdown        health.Slowdown
+	stolen          float64
+	heirless        []int
+	peer            fitness.Vitals
 	// shedAt and returnedAt have the time of each move, and wasSick says that there has been a verdict.
 	shedAt, returnedAt []time.Duration
 	wasSick            bool
@@ -77,8 +79,10 @@ func (s *shedder) run(span time.Duration) {
 		s.work.Followed += int64(bytes)
 		s.work.Following += time.Duration(bytes / (s.speed * usualSpeed) * 1e9)
 		s.work.Led += int64(bytes/2) * int64(len(led)) / ownGroups
-		s.work.Published += int64(len(led))
-		s.work.Publishing += time.Duration(len(led)) * wait
+		if !s.finishesNothing || len(led) <= s.room {
+			s.work.Published += int64(len(led))
+			s.work.Publishing += time.Duration(len(led)) * wait
+		}
 		share := float64(len(led)) / allGroups
 		sample := fitness.Sample{InTouch: true, Commit: wait, Groups: led, Share: share, LedShare: share, Work: s.work, Heirless: s.heirless}
 		sample.Awaited = slices.DeleteFunc([]int{0, 4, 8, 12}, func(group int) bool { return !s.leavesToOthers(group) })
@@ -128,6 +132,14 @@ func TestASlowNodeShedsThoughItsPublishesWaitBeforeTheyAreProposed(t *testing.T)
 	s.run(time.Minute)
 	if len(s.led()) != 3 || s.wasSick {
 		t.Errorf("it leads %v; sick: %t", s.led(), s.wasSick)
+	}
+}
+
+func TestASlowNodeShedsThoughNoPublishEnds(t *testing.T) {
+	s := newShedder()
+	s.speed, s.room, s.finishesNothing = 0.2, 3, true
+	if s.run(time.Second); len(s.led()) != 3 {
+		t.Errorf("it leads %v", s.led())
 	}
 }
 
