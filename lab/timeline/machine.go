@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"net"
@@ -24,13 +25,16 @@ func identify() (machine, processor string, cores int) {
 			machine += "/" + network.IP.String()
 		}
 	}
-	cores = runtime.NumCPU()
-	if proc, err := procfs.NewDefaultFS(); err == nil {
-		if all, err := proc.CPUInfo(); err == nil && len(all) > 0 {
-			processor, cores = all[0].ModelName, len(all)
+	described, _ := os.ReadFile("/proc/cpuinfo")
+	for line := range strings.Lines(string(described)) {
+		switch key, value, _ := strings.Cut(line, ":"); strings.TrimSpace(key) {
+		case "processor":
+			cores++
+		case "model name":
+			processor = strings.TrimSpace(value)
 		}
 	}
-	return machine, processor, cores
+	return machine, processor, cmp.Or(cores, runtime.NumCPU())
 }
 
 func milliseconds(seconds float64) int64 { return int64(math.Round(seconds * 1000)) }

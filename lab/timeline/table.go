@@ -56,7 +56,9 @@ func (t *Table) write(out io.Writer) error {
 	if calm.to.After(calm.from) {
 		length := calm.to.Sub(calm.from).Seconds()
 		rate := rows.of(Trainer).parts().growth("acknowledged_rows", calm) / length
-		rows.addSteady(fmt.Sprintf("**Before any fault: %.0f rows a second for %.0f s**", rate, length), calm)
+		published := rows.of("origin").parts().growth("published_rows_total", calm) / length
+		const what = "**The %.0f s before any fault:** %.0f rows a second acknowledged, %.0f in calls that ended"
+		rows.addSteady(fmt.Sprintf(what, length, published, rate), calm)
 	} else {
 		rows.addSteady("The whole record", span{all[0].at[0], lives(all).end()})
 	}
@@ -101,7 +103,7 @@ func (t *table) addPhase(p phase) {
 		}
 		order, times := peers.worstFirst(took)
 		most := until(rank(times, 0.9))
-		t.add(p.name, peers.describe(), spread(times), peers.shares(most), peers.blame(order, times, until))
+		t.add(p.name, peers.describe(), spread(times), peers.shares(most), peers.blame(order, times, show, until))
 		if role == Trainer && most.to.Sub(most.from) >= 2*detailEvery*sampleEvery {
 			for _, other := range allRoles[1:] {
 				if others := t.of(other); len(others) > 0 {
@@ -149,7 +151,8 @@ func (t *table) addRequests(calm span) {
 			return
 		}
 		order, times := peers.worstFirst(func(m *machine) float64 { return of(m.parts)(0.99) })
-		t.add(what, peers.describe(), []string{show(all(0.5)), show(all(0.9)), show(all(0.99))}, nil, peers.blame(order, times, func(float64) span { return calm }))
+		cells := []string{showRequest(all(0.5)), showRequest(all(0.9)), showRequest(all(0.99))}
+		t.add(what, peers.describe(), cells, nil, peers.blame(order, times, showRequest, func(float64) span { return calm }))
 	}
 	for _, r := range requests {
 		width := map[string]float64{Trainer: math.Pow(2, 0.25), "origin": 2, "host": 4}[r.role]
@@ -182,7 +185,7 @@ func (f fleet) worstFirst(figure func(*machine) float64) (order fleet, figures [
 }
 
 // blame names the last two machines, if they were behind the median. during gives the span that explains a figure.
-func (f fleet) blame(order fleet, figures []float64, during func(float64) span) string {
+func (f fleet) blame(order fleet, figures []float64, show func(float64) string, during func(float64) span) string {
 	var named []string
 	for i, m := range order[:min(len(order), 2)] {
 		if figures[i] > rank(figures, 0.5) || math.IsInf(figures[i], 0) {
@@ -220,6 +223,14 @@ func (f fleet) shares(s span) (cells []string) {
 
 func spread(milliseconds []float64) []string {
 	return []string{show(rank(milliseconds, 0.5)), show(rank(milliseconds, 0.9)), show(rank(milliseconds, 1))}
+}
+
+// showRequest is for a time that may be beyond a histogram's last bound, or an age that has no proof.
+func showRequest(milliseconds float64) string {
+	if math.IsInf(milliseconds, 0) {
+		return "off the scale"
+	}
+	return show(milliseconds)
 }
 
 func show(milliseconds float64) string {

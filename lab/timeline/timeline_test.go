@@ -58,7 +58,7 @@ func aRun() (run []played) {
 		}})
 	}
 	origin := played{name: "origin-1", role: "origin", to: 50, gauges: func(int) Values { return Values{ageColumn: 200} }}
-	origin.each = with(Values{stages + "log/0.002": 98, stages + "log/0.064": 2})
+	origin.each = with(Values{stages + "log/0.002": 98, stages + "log/0.064": 2, stages + "commit/+Inf": 1, "published_rows_total": 1100})
 	run = append(run, origin)
 	origin.from, origin.to = 60, 90
 	run = append(run, origin)
@@ -112,7 +112,8 @@ func TestTheTableHasPhasesSharesAndCauses(t *testing.T) {
 		"| Publishing the model | 1 trainer, 4 cores | 8.0 s | 8.0 s | 8.0 s | " + shares,
 		"| From then until the model is held | 10 host, 40 cores | 5.0 s | 8.0 s | 15.0 s | " + shares +
 			" | host-10, 15.0 s (a slower machine: its probe takes 2.0 times as long, 80% busy); host-9, 8.0 s (more work: 2.0 times as much, 80% busy) |",
-		"1000 rows a second for 15 s",
+		"The 15 s before any fault:** 1100 rows a second acknowledged, 1000 in calls that ended",
+		"| · is committed and applied | 1 origin, 4 cores | off the scale |",
 		"| · · is written and synced | 1 origin, 4 cores | 1.4 ms | 1.9 ms | 45 ms |",
 		"| After the fault, until publishes are as quick | 1 trainer, 4 cores | 4.0 s |",
 		"| After the fault, until as fresh | 1 origin, 4 cores | 11.0 s |",

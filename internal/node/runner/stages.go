@@ -39,7 +39,7 @@ type Stages struct {
 func NewStages() *Stages {
 	all := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "freshet_publish_stage_seconds", Help: "Time that a message or a log entry spent in each stage of a publish.",
-		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 16),
+		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 18),
 	}, []string{"stage"})
 	s := &Stages{Collector: all}
 	for stage, name := range stageNames {
