@@ -160,6 +160,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Packed entries](packed-entries.md)
 - [Coding a block once for all regions](shared-blocks.md)
 - [Getting back onto shared blocks](getting-back-onto-shared-blocks.md)
+- [Slack among many senders](slack-among-many-senders.md)
 - [Entries that give way](entries-that-give-way.md)
 - [The client waits 20 ms, unless every host is slow](when-a-host-stalls.md)
 - [An overload of lookups ends when its cause does](overload-ends-with-its-cause.md)

@@ -40,6 +40,8 @@ type Table struct {
 type Settings struct {
 	// BitsPerSecond is the rate at which the budgets let changes reach every region.
 	BitsPerSecond float64
+	// Senders is the number of origin nodes that divide those budgets.
+	Senders int
 	// WaitingWeight is how many times more the error of waiting counts than that of rounding.
 	WaitingWeight float64
 	// Raw says that rows cross uncoded, so that rounding would save nothing.
@@ -212,6 +214,7 @@ func (c *Controller) link(settings Settings, recent []stretch) tradeoff.Link {
 	link := tradeoff.Link{
 		BytesPerSecond:       payload * settings.BitsPerSecond / 8,
 		KeepUpBytesPerSecond: keepUpBytes * float64(c.shape.Partitions),
+		Senders:              settings.Senders,
 		Target:               c.history.target,
 		WaitingWeight:        settings.WaitingWeight,
 	}

@@ -30,6 +30,15 @@ func TestItLeavesSlackWhereRoundingIsCheap(t *testing.T) {
 	}
 }
 
+func TestManySendersGetMoreSlack(t *testing.T) {
+	w := settled(t, 1, usual())
+	w.senders = 128
+	w.run(5 * time.Minute)
+	if f := w.run(5 * time.Minute); f.used < 0.6 || f.used > 0.78 || f.moves > 1 {
+		t.Errorf("want a steady grid, on which 128 senders use about 70%% of the link: %+v", f)
+	}
+}
+
 func TestItLetsRowsWaitWhereRoundingIsDear(t *testing.T) {
 	w := settled(t, 0.35, usual())
 	if f := w.run(5 * time.Minute); w.expected.Load < 1 || f.used < 0.97 || w.tables[0].Grid.Step > initialRMS/8 {

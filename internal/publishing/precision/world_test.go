@@ -75,6 +75,7 @@ type world struct {
 	gathered     map[priority.Ticket]bool
 	cut          bool
 	heldBack     bool
+	senders      int
 
 	planner *priority.Planner
 	queue   priority.Queue
@@ -117,7 +118,7 @@ func newWorld(seed uint64, budgetScale float64, all ...laws) *world {
 	w.sampler.Take()
 	w.replaceController()
 	w.steer = func(tables []Table) []grid.Grid {
-		decision := w.controller.Decide(Settings{BitsPerSecond: w.budget, WaitingWeight: waitingWeight, HeldBack: w.heldBack}, tables)
+		decision := w.controller.Decide(Settings{BitsPerSecond: w.budget, WaitingWeight: waitingWeight, HeldBack: w.heldBack, Senders: w.senders}, tables)
 		w.expected = decision.Expected
 		return decision.Grids
 	}

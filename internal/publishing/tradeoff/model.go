@@ -18,11 +18,15 @@ type Model struct {
 	errorPerSecondOfWait float64
 	// errorOfTurns is what a link that is full adds, whichever rows it puts first.
 	errorOfTurns float64
+	// doubt is how uncertain the link's room is, and rooms is what that room may be.
+	doubt float64
+	rooms []room
 }
 
 // New returns the model of some tables on a link, whose BytesPerSecond must be above zero.
 func New(link Link, tables []Table) *Model {
-	m := &Model{link: link, tables: tables}
+	m := &Model{link: link, tables: tables, doubt: doubtAmong(link.Senders)}
+	m.rooms = possibleRooms(m.doubt)
 	for _, table := range tables {
 		m.curves = append(m.curves, map[float64]*curve{})
 		for _, class := range table.Writes {
@@ -64,7 +68,7 @@ const turnWait = 1.0 / 1000
 
 // chanceOfFull returns the chance that a link is full at a load.
 func (m *Model) chanceOfFull(load float64) float64 {
-	excess := math.Log(load+m.link.KeepUpBytesPerSecond/m.link.BytesPerSecond) / doubt
+	excess := math.Log(load+m.link.KeepUpBytesPerSecond/m.link.BytesPerSecond) / m.doubt
 	if excess > 0 {
 		return 1 - math.Exp(-excess)/2
 	}
@@ -107,14 +111,22 @@ func (m *Model) curve(table int, step float64) *curve {
 
 // The room on a link is never known exactly: the measurements are samples, leaders' shares are
 // uneven, training varies, and every failover leaves a backlog. So the cost is a mean over rooms
-// whose logarithm has a Laplace distribution of this scale. That is where slack comes from. Where
+// whose logarithm has a Laplace distribution of the scale leastDoubt, or more. That is where slack comes from. Where
 // rounding is cheap, even a small chance of waiting outweighs it. Where it is dear, rows wait anyway.
 // It is cut off at doubtReach times the scale, so that a link with room to spare gets exact rows.
-const doubt, doubtReach = 0.04, 7
+const leastDoubt, doubtReach = 0.04, 7
+
+// doubtAmong grows with the number of origin nodes. One node's measurements stand for them all, each sends within
+// its own share, and among many some share is always stranded on a node that is slow or is handing a group over.
+// The cube root is no law: it joins what a few nodes need to the 72% of a link that 128 could use. See journal/slack-among-many-senders.md.
+func doubtAmong(senders int) float64 {
+	const few = 6
+	return leastDoubt * math.Cbrt(max(1, float64(senders)/few))
+}
 
 type room struct{ share, chance float64 }
 
-var rooms = func() (rooms []room) {
+func possibleRooms(doubt float64) (rooms []room) {
 	const stride = 0.25
 	var sum float64
 	for x := -float64(doubtReach); x <= doubtReach; x += stride {
@@ -125,12 +137,12 @@ var rooms = func() (rooms []room) {
 		rooms[i].chance /= sum
 	}
 	return rooms
-}()
+}
 
 func (m *Model) cost(total *curve) float64 {
 	load := total.load[0]
 	cost := total.rounding + m.link.WaitingWeight*(m.errorOfBursts(load)+m.chanceOfFull(load)*m.errorOfTurns)
-	for _, room := range rooms {
+	for _, room := range m.rooms {
 		// Load that no wait can fit ends in hosts that refuse, and a row that is refused is all error.
 		_, waiting, excess := total.fit(room.share)
 		cost += room.chance * (m.link.WaitingWeight*waiting + excess)

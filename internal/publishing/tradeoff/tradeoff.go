@@ -26,6 +26,8 @@ type Link struct {
 	BytesPerSecond float64
 	// KeepUpBytesPerSecond is what pings and short frames take of that while no row waits. On a full link they ride along with rows.
 	KeepUpBytesPerSecond float64
+	// Senders is the number of origin nodes that divide the link.
+	Senders int
 	// Target is the longest that a row may wait.
 	Target time.Duration
 	// WaitingWeight is how many times more the error of waiting counts than that of rounding.
