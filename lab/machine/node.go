@@ -65,6 +65,9 @@ func (n *Node) Run(ctx context.Context) (err error) {
 		n.lowerBudgets()
 	}
 	if _, err := os.Stat(n.StartFile); err != nil {
+		if err := WarmMemory(n.config.Setting); err != nil {
+			return err
+		}
 		if err := n.start(); err != nil {
 			return err
 		}

@@ -8,11 +8,13 @@ package machine
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"strings"
 	"time"
 
 	"github.com/larkfeed/freshet/lab/cluster"
+	"github.com/larkfeed/freshet/lab/memory"
 	"github.com/larkfeed/freshet/lab/precision"
 	"github.com/larkfeed/freshet/lab/scenario"
 	"github.com/larkfeed/freshet/lab/workload"
@@ -95,6 +97,19 @@ func (p Plan) AwaitStart(ctx context.Context) (time.Time, error) {
 		case <-time.After(100 * time.Millisecond):
 		}
 	}
+}
+
+// WarmMemory uses the machine's free memory once, if the setting asks for that. See [memory.Warm].
+func WarmMemory(s scenario.Setting) error {
+	if s.WarmMemory <= 0 {
+		return nil
+	}
+	began := time.Now()
+	if err := memory.Warm(int64(s.WarmMemory * float64(s.Size))); err != nil {
+		return err
+	}
+	slog.Info("warmed the free memory", "took", time.Since(began).Round(time.Millisecond))
+	return nil
 }
 
 // ListNodes is the command that says which nodes a roster needs.

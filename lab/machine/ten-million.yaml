@@ -13,6 +13,7 @@ groups: 180
 partitions: 180
 shards: 10
 wide_shard: 4
+warm_memory: 1 # on each machine, and so half of what it has free
 bound: 60s real
 warm_up: 60s real
 measure: 150s real

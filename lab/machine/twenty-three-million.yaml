@@ -15,6 +15,7 @@ partitions: 384
 regions: 2
 shards: 24
 wide_shard: 4
+warm_memory: 1 # on each machine, and so half of what it has free
 bound: 60s real
 warm_up: 60s real
 measure: 150s real

@@ -15,6 +15,8 @@ import (
 	"runtime/debug"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/larkfeed/freshet/lab/cluster"
 	"github.com/larkfeed/freshet/lab/machine"
 	"github.com/larkfeed/freshet/lab/process"
@@ -25,6 +27,9 @@ import (
 	"github.com/larkfeed/freshet/lab/traffic"
 	"github.com/larkfeed/freshet/lab/workload"
 )
+
+// parallelDials is how many hosts a slice connects to at a time.
+const parallelDials = 16
 
 // suffix ends the name of a slice's result.
 const suffix = ".slice"
@@ -65,16 +70,15 @@ func (d *Drive) Run(ctx context.Context) error {
 	d.roster = roster
 	d.times = timeline.Start(d.Out, fmt.Sprint("slice-", d.Slice.Index), timeline.Trainer, scenario.TrainingSite, publishes(&d.calls))
 	defer d.times.Close()
-	collectOften(int64(s.Size) / int64(max(d.Slice.Count, 1)))
+	collectOften(s.Setting, d.Slice)
+	if err := machine.WarmMemory(s.Setting); err != nil {
+		return err
+	}
 	d.as, err = d.Certs.Roles()
 	if err != nil {
 		return err
 	}
 	log := slog.With("slice", d.Slice.String())
-	if err := d.initialize(ctx, log); err != nil {
-		return err
-	}
-	d.times.Note(timeline.Inited, time.Now())
 	t, err := d.load(ctx, log, s.Setting, laws)
 	if err != nil {
 		return err
@@ -125,6 +129,9 @@ func (d *Drive) Run(ctx context.Context) error {
 func (d *Drive) initialize(ctx context.Context, log *slog.Logger) error {
 	for {
 		err := cluster.Init(ctx, d.origins(), d.as.Operator)
+		if err == nil {
+			d.times.Note(timeline.Inited, time.Now())
+		}
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
@@ -144,9 +151,14 @@ func watchUsage(ctx context.Context, start time.Time) (readings []machine.Usage)
 
 // collectOften keeps a large slice's garbage to a twentieth of its heap. That heap lives to the
 // end and has few pointers, so doubling it would gain nothing, and a collection costs little.
-func collectOften(sliceBytes int64) {
+// A crowd's connections and goroutines make it dear again, so that has a third of its heap.
+func collectOften(s scenario.Setting, slice workload.Slice) {
 	const small = 128 << 20
-	debug.SetGCPercent(int(max(100*small/max(sliceBytes, small), 5)))
+	sliceBytes, leastPercent := int64(s.Size)/int64(max(slice.Count, 1)), int64(5)
+	if s.Trainers > 1 {
+		leastPercent = 33
+	}
+	debug.SetGCPercent(int(max(100*small/max(sliceBytes, small), leastPercent)))
 }
 
 func (d *Drive) origins() []string {
@@ -165,8 +177,13 @@ func (d *Drive) load(ctx context.Context, log *slog.Logger, s scenario.Setting, 
 		}
 		return d.calls.Watch(publisher), err
 	}
+	inited := make(chan error, 1)
+	go func() { inited <- d.initialize(ctx, log) }()
 	t, err := traffic.New(options)
 	if err != nil {
+		return nil, err
+	}
+	if err := <-inited; err != nil {
 		return nil, err
 	}
 	for _, region := range s.RegionNames() {
@@ -191,13 +208,23 @@ func (d *Drive) load(ctx context.Context, log *slog.Logger, s scenario.Setting, 
 }
 
 func (d *Drive) connect(ctx context.Context, t *traffic.Traffic, region string) error {
-	for _, member := range d.roster.Serving(region) {
-		host, err := traffic.DialHost(ctx, member.Address, d.as.Reader)
-		if err != nil {
+	members := d.roster.Serving(region)
+	hosts := make([]traffic.FreshetHost, len(members))
+	var dials errgroup.Group
+	dials.SetLimit(parallelDials)
+	for i, member := range members {
+		dials.Go(func() (err error) {
+			if hosts[i], err = traffic.DialHost(ctx, member.Address, d.as.Reader); err == nil {
+				context.AfterFunc(ctx, func() { hosts[i].Close() })
+			}
 			return err
-		}
-		context.AfterFunc(ctx, func() { host.Close() })
-		t.AddHost(region, member.Name, host)
+		})
+	}
+	if err := dials.Wait(); err != nil {
+		return err
+	}
+	for i, member := range members {
+		t.AddHost(region, member.Name, hosts[i])
 	}
 	reader, err := traffic.DialReader(ctx, d.roster.Of(scenario.Relay, region).Addresses(), d.as.Reader)
 	if err != nil {

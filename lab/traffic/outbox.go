@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/freshet/lab/memory"
@@ -15,9 +16,11 @@ import (
 
 const (
 	// mostCalls and mostBytes limit what is in flight. The bytes are those of fp32 weights.
-	// A call stays open while any one origin node is slow.
-	mostCalls = 128
-	mostBytes = mostCalls * batchBytes
+	// A call stays open while any one origin node is slow, so they allow for a minute of the largest steps.
+	// Until the client has taken a batch it keeps its weights too, and mostUnrounded limits those.
+	mostCalls     = 128
+	mostUnrounded = mostCalls * batchBytes
+	mostBytes     = 3 * mostUnrounded
 	// batchBytes limits a batch. stepBytes does so in a crowd, whose trainers publish a whole step in one call.
 	batchBytes = 2 << 20
 	stepBytes  = 16 << 20
@@ -55,6 +58,7 @@ type outbox struct {
 	waits *waits
 	// calls and bytes count what is in flight.
 	calls, bytes int
+	unrounded    atomic.Int64
 	// acknowledged counts rows, and failure is the last error of a publish.
 	acknowledged int64
 	failure      error
@@ -147,13 +151,14 @@ func (o *outbox) oldestQueue() (oldest *queue) {
 func (o *outbox) dispatch(ctx context.Context) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for o.calls < mostCalls && o.bytes < mostBytes {
+	for o.calls < mostCalls && o.bytes < mostBytes && o.unrounded.Load() < mostUnrounded {
 		q := o.oldestQueue()
 		if q == nil {
 			return
 		}
 		b := o.takeBatch(q)
 		o.calls, o.bytes = o.calls+1, o.bytes+o.bytesOf(b)
+		o.unrounded.Add(int64(o.bytesOf(b)))
 		o.publishes.Go(func() { o.publish(ctx, b) })
 	}
 }
@@ -205,8 +210,12 @@ func (o *outbox) publish(ctx context.Context, b *batch) {
 	versions, err := o.client.PublishWeights(call, *b.content, func(rounded Rounded) {
 		o.traffic.checkRounding(b, rounded)
 		b.keepOnlyDigests(rounded)
+		o.unrounded.Add(-int64(o.bytesOf(b)))
 	})
 	cancel()
+	if b.content != nil { // it failed before it was rounded
+		o.unrounded.Add(-int64(o.bytesOf(b)))
+	}
 	if len(versions) != b.size() {
 		versions = make([]uint64, b.size())
 	}

@@ -3,6 +3,7 @@ package traffic
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/larkfeed/freshet/lab/workload"
@@ -43,38 +44,53 @@ func TestABacklogOfManyTablesLeavesInFullBatches(t *testing.T) {
 	}
 }
 
-// stuckClient takes batches, and answers none until the context ends.
-type stuckClient struct{ sizes chan int }
+// stuckClient answers no batch until the context ends. If it has room, it takes them meanwhile.
+type stuckClient struct {
+	hasRoom bool
+	sizes   chan int
+}
 
-func (c stuckClient) PublishWeights(ctx context.Context, b Batch, _ func(Rounded)) ([]uint64, error) {
-	c.sizes <- len(b.Changes)
+func (c stuckClient) PublishWeights(ctx context.Context, b Batch, rounded func(Rounded)) ([]uint64, error) {
+	size := len(b.Changes)
+	if c.hasRoom {
+		exact := ExactClient{Tables: []workload.Table{{Name: b.Table, Format: "fp16"}}, Publisher: new(counter)}
+		b.Changes = b.Changes[:min(size, 100)] // the judged rows come first
+		_, _ = exact.PublishWeights(ctx, b, func(r Rounded) {
+			r.Values = append(r.Values, make([][]byte, size-len(r.Values))...)
+			rounded(r)
+		})
+	}
+	c.sizes <- size
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
 
-func TestALargeStepIsOneCallAndFewOfThemAreInFlight(t *testing.T) {
+func TestLargeStepsAreOneCallEachAndOutlastAMinutesStallOfOneNode(t *testing.T) {
 	const stepRows = 23_000
 	reference, err := workload.Load("reference")
 	if err != nil {
 		t.Fatal(err)
 	}
-	traffic, err := New(Options{Workload: reference, Size: 256 * stepRows, Speed: 1, PublishEvery: time.Second, JudgeOneIn: 4096})
-	if err != nil {
-		t.Fatal(err)
-	}
-	client := stuckClient{make(chan int, mostCalls)}
-	o := newOutboxInCrowd(traffic, client)
-	ctx, cancel := context.WithCancel(t.Context())
-	for range mostCalls {
-		o.handOver(func() []int { return traffic.existing(0, stepRows) }, 0)
-		o.dispatch(ctx)
-	}
-	cancel()
-	o.publishes.Wait()
-	if calls, want := len(client.sizes), mostBytes/(stepRows*4*128)+1; calls != want {
-		t.Errorf("%d steps were in flight; want %d", calls, want)
-	}
-	if rows := <-client.sizes; rows < stepRows-100 { // a judged row is in one call at a time
-		t.Errorf("a call had %d of a step's %d rows", rows, stepRows)
+	for hasRoom, want := range map[bool]int{true: 69, false: 23} {
+		synctest.Test(t, func(t *testing.T) {
+			traffic, err := New(Options{Workload: reference, Size: 256 * stepRows, Speed: 1, PublishEvery: time.Second, JudgeOneIn: 4096})
+			if err != nil {
+				t.Fatal(err)
+			}
+			client := stuckClient{hasRoom, make(chan int, mostCalls)}
+			o := newOutboxInCrowd(traffic, client)
+			ctx, cancel := context.WithCancel(t.Context())
+			rows := traffic.existing(0, stepRows)
+			for range 80 {
+				o.handOver(func() []int { return rows }, 0)
+				o.dispatch(ctx)
+				synctest.Wait()
+			}
+			cancel()
+			o.publishes.Wait()
+			if calls, first := len(client.sizes), <-client.sizes; calls != want || first != stepRows || o.unrounded.Load() != 0 {
+				t.Errorf("with room %v, %d calls were open and the first had %d rows; want %d of %d", hasRoom, calls, first, want, stepRows)
+			}
+		})
 	}
 }

@@ -20,12 +20,19 @@ const outageTimeout = time.Minute
 // parallelOpenings is how many trainers connect at a time, in all slices together. Each slice may connect one.
 const parallelOpenings = 16
 
-// Load has the first trainer publish the model, as fast as it is taken, and then connects the others.
+// Load has the first trainer publish the model, as fast as it is taken, and connects the others meanwhile.
 func (t *Traffic) Load(ctx context.Context) error {
 	first, err := t.connect(ctx, 0, 1)
 	if err != nil {
 		return err
 	}
+	var others []Client
+	opened := make(chan error, 1)
+	go func() {
+		var err error
+		others, err = t.connect(ctx, 1, t.options.Trainers)
+		opened <- err
+	}()
 	loader := newOutbox(t, first[0])
 	for from := 0; from < t.model.Rows(); from += loadRows {
 		loader.handOver(func() []int { return t.existing(from, min(from+loadRows, t.model.Rows())) }, 0)
@@ -33,14 +40,13 @@ func (t *Traffic) Load(ctx context.Context) error {
 			return fmt.Errorf("load the model: %w", err)
 		}
 	}
+	if err := <-opened; err != nil {
+		return err
+	}
 	t.update(func(r *tally.Result) { r.RowsPublished = 0 })
 	if t.options.PublishEvery == 0 {
 		t.outboxes = []*outbox{loader}
 		return nil
-	}
-	others, err := t.connect(ctx, 1, t.options.Trainers)
-	if err != nil {
-		return err
 	}
 	for _, client := range append(first, others...) {
 		t.outboxes = append(t.outboxes, newOutboxInCrowd(t, client))
