@@ -47,6 +47,8 @@ type Finder struct {
 	mu    sync.Mutex
 	nodes map[string]*announcement // by address; nil while a node is out of reach
 	terms map[route]*term
+	// claims has the highest in nodes, for each group that a way has been chosen to.
+	claims map[int]*claims
 	// hiddenSince says for each group since when other nodes have reached a later leader than the Finder has.
 	hiddenSince map[int]time.Time
 	// streams carry the publishes to each node.
@@ -83,7 +85,7 @@ type term struct {
 // NewFinder starts to watch the given origin nodes, and any that they name.
 func NewFinder(addresses []string, dial func(address string) (*grpc.ClientConn, error)) *Finder {
 	f := &Finder{dial: dial, client: rand.Uint64(), nodes: map[string]*announcement{}, terms: map[route]*term{}, hiddenSince: map[int]time.Time{}}
-	f.streams = map[*grpc.ClientConn]*nodeStream{}
+	f.streams, f.claims = map[*grpc.ClientConn]*nodeStream{}, map[int]*claims{}
 	f.ctx, f.stop = context.WithCancel(context.Background())
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -218,36 +220,21 @@ func (f *Finder) current(to route) *term {
 
 // choose returns the node with the highest claim to lead, unless that has long been lower than a term that another node reaches.
 func (f *Finder) choose(to route) *grpc.ClientConn {
-	leader, led := f.highest(func(node *announcement) uint64 { return node.terms[uint32(to.group)] })
+	best := f.claimsTo(to.group)
 	if !to.mayDetour {
-		return leader
+		return best.led.connection
 	}
-	between, reached := f.highest(func(node *announcement) uint64 { return node.reached[uint32(to.group)] })
-	if reached <= led {
+	if best.reached.term <= best.led.term {
 		delete(f.hiddenSince, to.group)
-		return leader
+		return best.led.connection
 	}
 	if f.hiddenSince[to.group].IsZero() {
 		f.hiddenSince[to.group] = time.Now()
 	}
 	if time.Since(f.hiddenSince[to.group]) < detourAfter {
-		return leader
+		return best.led.connection
 	}
-	return between
-}
-
-// highest returns the node that gives the highest term. Of several it takes the same one each time.
-func (f *Finder) highest(termOf func(*announcement) uint64) (connection *grpc.ClientConn, term uint64) {
-	var first string
-	for address, node := range f.nodes {
-		if node == nil {
-			continue
-		}
-		if given := termOf(node); given > term || given == term && address < first {
-			connection, term, first = node.connection, given, address
-		}
-	}
-	return connection, term
+	return best.reached.connection
 }
 
 // Addresses returns those of the nodes that were given, and of all that they have named.
@@ -331,23 +318,9 @@ func (f *Finder) watch(address string, onAnswer func()) {
 func (f *Finder) record(address string, node *announcement, origins []string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	before := f.nodes[address]
 	f.nodes[address] = node
 	f.watchAll(origins)
-	f.reroute(func(group int) bool { return before.about(group) != node.about(group) })
-}
-
-// claim is the part of an announcement that is about one group.
-type claim struct {
-	connection   *grpc.ClientConn
-	led, reached uint64
-}
-
-func (a *announcement) about(group int) claim {
-	if a == nil {
-		return claim{}
-	}
-	return claim{a.connection, a.terms[uint32(group)], a.reached[uint32(group)]}
+	f.reroute(f.weighClaims(address))
 }
 
 // reviewDetours lets time pass. It alone can change a route only while some leader is hidden.
@@ -355,13 +328,13 @@ func (f *Finder) reviewDetours() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if len(f.hiddenSince) > 0 {
-		f.reroute(func(int) bool { return false })
+		f.reroute(nil)
 	}
 }
 
 // reroute takes the grids from the way to group 0, and ends the calls whose way has changed. The lock is held.
-// Choosing a way looks at every node, so it is done only for the groups of which there is news, and for those whose leader is hidden.
-func (f *Finder) reroute(hasNews func(group int) bool) {
+// A way can have changed only for the groups of which there is news, and for those whose leader is hidden.
+func (f *Finder) reroute(news []int) {
 	toFirstGroup := f.choose(route{group: 0, mayDetour: true})
 	for _, node := range f.nodes {
 		if node == nil || node.connection != toFirstGroup {
@@ -372,13 +345,23 @@ func (f *Finder) reroute(hasNews func(group int) bool) {
 			f.grids = node.reachedGrids
 		}
 	}
-	refused := status.Code(f.lost) == codes.PermissionDenied // calls that wait for a leader may have to fail now
-	for to, term := range f.terms {
-		_, isHidden := f.hiddenSince[to.group]
-		hasMoved := (isHidden || hasNews(to.group)) && f.choose(to) != term.connection
-		if hasMoved || refused && term.connection == nil {
-			term.end()
-			delete(f.terms, to)
+	for _, group := range slices.AppendSeq(news, maps.Keys(f.hiddenSince)) {
+		for _, to := range []route{{group, false}, {group, true}} {
+			if term := f.terms[to]; term != nil && f.choose(to) != term.connection {
+				f.endTerm(to)
+			}
 		}
 	}
+	if status.Code(f.lost) == codes.PermissionDenied { // calls that wait for a leader may have to fail now
+		for to, term := range f.terms {
+			if term.connection == nil {
+				f.endTerm(to)
+			}
+		}
+	}
+}
+
+func (f *Finder) endTerm(to route) {
+	f.terms[to].end()
+	delete(f.terms, to)
 }
