@@ -24,7 +24,7 @@ No run lost power while at capacity, and none showed that history's files were w
 
 ## Left as it is
 
-The first two were [mended later](the-audits-false-alarms.md).
+The first two were [mended later](the-audits-false-alarms.md), and so was [the third](bugs/1130-release-past-the-capacity.md).
 
 - **The audit can raise a false alarm after a resume.** `clocks` failed `published` on seed 41001. The logs show that one `freshet resume` raised two eras, as it may: it asks again until a quorum has its word. The checker allows one era for each command.
   With one more allowed, the whole record held. The checker is unchanged. A replacement that is as strict would count the resumes that the origin has logged.

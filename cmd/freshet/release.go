@@ -57,7 +57,7 @@ type releaseCreateCommand struct {
 	// Share keeps the live release fresher while this one loads. There is no limit by default, because pacing
 	// already keeps the bound. Set it when freshness matters more than the load's time. See journal/releases.md.
 	Share string `placeholder:"PERCENT" help:"The most of a link that loading may take, such as 10%. By default, all that can be spared."`
-	Force bool   `help:"Go on even if a release as large as the live one would not fit in memory."`
+	Force bool   `help:"Go on even if a release as large as the live one would not fit in memory, or in origin.capacity."`
 }
 
 func (c *releaseCreateCommand) Run(ctx context.Context) error {

@@ -488,6 +488,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 912: [A host served past the bound after a freeze, though NTP had set the clocks right](912-clocks-set-right-after-a-freeze.md)
 - 913: [Python's `NotReadyError` named only one of the partitions that a host refused](913-python-names-one-refused-partition.md)
 - 1000: [A retry at capacity reported refused rows as published](1000-refused-rows-reported-as-published.md)
+- 1130: [`release create` accepted a release that would pass `origin.capacity`](1130-release-past-the-capacity.md)
 - 1001: [A host served past the bound after a freeze, though NTP had set its relays' clocks and the origin's right](1001-relays-clocks-set-right-first.md)
 - 1002: [Writers that delete each other's rows never caught up after a change of leader](1002-contended-deletes-never-catch-up.md)
 - 1010: [A fill's tail left a change to the backlog, which promised it too soon](1010-tail-leaves-a-change-to-the-backlog.md)

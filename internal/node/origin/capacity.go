@@ -17,6 +17,18 @@ func groupCapacity(file *config.Config) int64 {
 	return file.Origin.Capacity/groups + min(file.Origin.Capacity%groups, 1)
 }
 
+// checkCapacityFor refuses a release whose values would take the origin past its capacity, where the live trainer's new ids would be refused too.
+// It goes by group 0, since the groups fill together. So call it on that group's leader.
+func (o *origin) checkCapacityFor(valueBytes uint64) error {
+	file := o.watcher.Current()
+	capacity, held := uint64(file.Origin.Capacity), uint64(o.ledgers[0].View().RowBytes())*uint64(file.Groups)
+	if capacity == 0 || valueBytes == 0 || held+valueBytes <= capacity {
+		return nil
+	}
+	return fmt.Errorf("with as many rows as the live release its values take %s, and the origin already holds about %s of its capacity of %s: "+
+		"retire a release, raise origin.capacity, or add --force if it has fewer rows", humanize.Bytes(valueBytes), humanize.Bytes(held), humanize.Bytes(capacity))
+}
+
 // capacityTrouble tells of the fullest of the groups that this node leads.
 func (o *origin) capacityTrouble() error {
 	file := o.watcher.Current()

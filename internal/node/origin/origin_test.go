@@ -31,6 +31,10 @@ func startOrigin(t testing.TB) (_ *client.Publisher, address string) {
 }
 
 func startWatchedOrigin(t testing.TB, opened func(*origin)) (_ *client.Publisher, address string) {
+	return startConfiguredOrigin(t, configuration, opened)
+}
+
+func startConfiguredOrigin(t testing.TB, configuration string, opened func(*origin)) (_ *client.Publisher, address string) {
 	must := func(err error) {
 		if err != nil {
 			t.Fatal(err)
