@@ -6,20 +6,22 @@ import "time"
 const (
 	hostMemory, relayMemory = 1.16, 1.22
 	// A relay's log holds logSpan of blocks, within these multiples of its rows and of the default feeds.memory.
-	logSpan              = time.Minute
-	logOverRows          = 2
-	logOverFeedMemory    = 1.0 / 4
-	leastFeedMemory      = 8 << 30
-	feedMemoryOverRows   = 4.0 / 3
-	loggedKeyBytes       = 8
-	mostLocalShare       = 3.0 / 8 // of a rounded row, in the form that hosts are sent
-	mostLocalBytesBeside = 8
+	// It takes the larger part of that while a connected host still needs its oldest block.
+	logSpan                 = time.Minute
+	logOverRows             = 2
+	logOverFeedMemory       = 1.0 / 4
+	neededLogOverFeedMemory = 1.0 / 2
+	leastFeedMemory         = 8 << 30
+	feedMemoryOverRows      = 4.0 / 3
+	loggedKeyBytes          = 8
+	mostLocalShare          = 3.0 / 8 // of a rounded row, in the form that hosts are sent
+	mostLocalBytesBeside    = 8
 )
 
 // Shard is the bytes of memory that one shard's nodes need, while no host is being filled and no other region is fed.
 type Shard struct {
 	Host, Relay float64
-	// Log is the part of a relay's that its log of blocks takes. A host that is away for longer than LogSpan cannot resume in it.
+	// Log is the most of a relay's that its log of blocks takes. A host that is away for longer than LogSpan cannot resume in it.
 	Log     float64
 	LogSpan time.Duration
 }
@@ -40,8 +42,9 @@ func (m Model) Shard(shards int, budget float64) Shard {
 	}
 	perSecond := crossing * (atOnce*payload/8 + published*besideLink) / float64(shards)
 
-	log := min(perSecond*logSpan.Seconds(), logOverRows*rows, logOverFeedMemory*max(leastFeedMemory, feedMemoryOverRows*rows))
+	wanted, feedMemory := min(perSecond*logSpan.Seconds(), logOverRows*rows), max(leastFeedMemory, feedMemoryOverRows*rows)
+	usual, log := min(wanted, logOverFeedMemory*feedMemory), min(wanted, neededLogOverFeedMemory*feedMemory)
 	// A row's index and checksum do not grow with its width.
 	withOverhead := func(measured float64) float64 { return rows * (1 + (measured-1)*measuredRowBytes/rowBytes) }
-	return Shard{Host: withOverhead(hostMemory), Relay: withOverhead(relayMemory) + log, Log: log, LogSpan: duration(log / perSecond)}
+	return Shard{Host: withOverhead(hostMemory), Relay: withOverhead(relayMemory) + log, Log: log, LogSpan: duration(usual / perSecond)}
 }

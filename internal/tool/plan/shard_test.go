@@ -19,7 +19,7 @@ func TestARelaysMemoryCountsItsLog(t *testing.T) {
 		t.Errorf("the log is not added to the rows: %+v", full)
 	}
 	model.Churn = 0.9
-	if busy := model.Shard(24, 1e15); math.Abs(busy.Log-125e9/3) > 1e6 || busy.LogSpan >= time.Minute {
-		t.Errorf("the log is not held to a quarter of feeds.memory: %+v", busy)
+	if busy := model.Shard(24, 1e15); math.Abs(busy.Log-125e9*2/3) > 1e6 || busy.LogSpan >= time.Minute {
+		t.Errorf("the log is not held to half of feeds.memory: %+v", busy)
 	}
 }
