@@ -88,7 +88,6 @@ type Port struct {
 	connections connections
 	admitted    *admitted
 	calls       *calls
-	handshakes  handshakeTurns
 	memory      *memory
 	evictions   *evictions
 	direct      *directLookups
@@ -125,17 +124,16 @@ func Listen(address string, security Security, options ...grpc.ServerOption) (*P
 			"without TLS, anyone who reaches %s could read and change the model: give --tls a folder from `freshet certs`, or add --insecure", address))
 	}
 	p := &Port{
-		HTTP:       http.NewServeMux(),
-		Metrics:    prometheus.NewRegistry(),
-		Ready:      func() error { return nil },
-		listener:   listener,
-		handshakes: newHandshakeTurns(),
-		rpc:        newBranch(listener.Addr()),
-		web:        newBranch(listener.Addr()),
-		probes:     newBranch(listener.Addr()),
-		feeds:      newBranch(listener.Addr()),
-		direct:     newDirectLookups(listener.Addr()),
-		health:     health.NewServer(),
+		HTTP:     http.NewServeMux(),
+		Metrics:  prometheus.NewRegistry(),
+		Ready:    func() error { return nil },
+		listener: listener,
+		rpc:      newBranch(listener.Addr()),
+		web:      newBranch(listener.Addr()),
+		probes:   newBranch(listener.Addr()),
+		feeds:    newBranch(listener.Addr()),
+		direct:   newDirectLookups(listener.Addr()),
+		health:   health.NewServer(),
 
 		healthWatched: make(chan struct{}, 1),
 		connections:   newConnections(),

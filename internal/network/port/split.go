@@ -114,7 +114,7 @@ func (p *Port) secure(ctx context.Context, conn *connection) (*branch, net.Conn,
 	below := &cork.Conn{Conn: conn}
 	secured := tls.Server(below, config)
 	conn.ration = new(trust.Ration)
-	holder, err := p.handshakes.run(ctx, secured, below)
+	holder, err := trust.Handshake(ctx, secured)
 	if err != nil {
 		if trust.Distrusted(err) {
 			p.guard.refused(conn.RemoteAddr().String(), err)
