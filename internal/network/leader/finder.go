@@ -18,6 +18,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -306,14 +307,8 @@ func (f *Finder) watch(address string, onAnswer func()) {
 	var limit silenceLimit
 	heardAt := Now()
 
-	client := freshetv1.NewPublishServiceClient(connection)
-	stream, err := client.WatchLeaders(ctx, &freshetv1.WatchLeadersRequest{Client: f.client, OnlyChanges: true})
-	for err == nil {
-		var news *freshetv1.WatchLeadersResponse
-		news, err = stream.Recv()
-		if err != nil {
-			break
-		}
+	stream, news, err := f.beginWatch(ctx, connection, onAnswer)
+	for ; err == nil; news, err = stream.Recv() {
 		silent.Reset(limit.after(Now() - heardAt))
 		heardAt = Now()
 		onAnswer()
@@ -323,9 +318,37 @@ func (f *Finder) watch(address string, onAnswer func()) {
 			f.record(address, &announcement{connection, news.Terms, news.Grids, news.Reached, news.ReachedGrids}, news.Origins)
 		}
 	}
+	f.noteLost(err)
+}
+
+// beginWatch returns a stream and its first answer. A node that is up but not ready is asked again on the same connection, until ctx ends.
+// Before `freshet init` all nodes refuse each other, and a handshake for each refusal would take the cores that they need to get ready.
+func (f *Finder) beginWatch(ctx context.Context, connection *grpc.ClientConn, onRefusal func()) (
+	stream freshetv1.PublishService_WatchLeadersClient, first *freshetv1.WatchLeadersResponse, err error,
+) {
+	var retries backoff
+	for {
+		stream, err = freshetv1.NewPublishServiceClient(connection).WatchLeaders(ctx, &freshetv1.WatchLeadersRequest{Client: f.client, OnlyChanges: true})
+		if err == nil {
+			first, err = stream.Recv()
+		}
+		if status.Code(err) != codes.Unavailable || connection.GetState() != connectivity.Ready {
+			return stream, first, err
+		}
+		f.noteLost(err)
+		onRefusal()
+		select {
+		case <-ctx.Done():
+			return nil, nil, err
+		case <-time.After(retries.redialPause(Now())):
+		}
+	}
+}
+
+func (f *Finder) noteLost(why error) {
 	f.mu.Lock()
-	f.lost = err
-	f.mu.Unlock()
+	defer f.mu.Unlock()
+	f.lost = why
 }
 
 func (f *Finder) record(address string, node *announcement, origins []string) {
