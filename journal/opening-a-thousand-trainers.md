@@ -104,6 +104,42 @@ It was also wrong. `checkWithinModel` stops at the first message that has a writ
 | Remember group 0's newest version for a term, in place of checking each epoch | A leader records an override within its term, so the era can change. |
 | Have the Python client send its openings together | It gains only the changes to the nodes. It was not measured. |
 
+## After the rebuild
+
+**Why the full shape gave no output.** It was slow to start, and the benchmark prints nothing until its end. Before `freshet init`, every origin node refuses every other's watch. The watcher then hung up, and shook hands again within half a second.
+Handshakes were about 30% of the profile while 32 nodes started on four cores. Those are the cores that the nodes need to answer `init` in time.
+
+A watcher now asks again on the same connection, for up to 10 s. Those 32 nodes and 8 relays were ready after 16 s, against 29, in one run each.
+Relays that have no cluster id still shake hands with every origin node each second, which is 4,608 handshakes in the full shape. **The full shape was not run again,** so these are causes of its slow start, but perhaps not all.
+
+These runs had four cores of a busy machine, whose speed wandered by half. The full shape has 3,072 pairs of a trainer and a node for every four cores.
+
+| origin nodes; other nodes; trainers | pairs | change | all published after, s | leaders lost |
+|---|---|---|---|---|
+| 8; 2; 512 | 4,096 | | 6.7 | 0 |
+| 8; 24; 384 | 3,072 | | 13.3 | 0 |
+| | | every epoch lasts 192 ms | 12.6 | 0 |
+| 12; 36; 256 | 3,072 | | not in 30, twice | 33; 4 |
+| 12; 2; 640 | 7,680 | | 20.6; 20.0 | 0; 0 |
+| | | announce every 3 s | 20.9; 24.1 | 0; 8 |
+| 12; 2; 1,024 | 12,288 | | 27; 32 | 4; 13 |
+| | | only two handshakes compute at a time, in `8c9ee4ef` | 31; not in 40; not in 30 | 4; 26; 20 |
+| | | one dial at a time | not in 40, twice | 47; 46 |
+
+A pair costs 6 to 10 ms, with a flat profile, and none of the four changes gained anything. Handshakes in turns made up to half as many dials again, probably because more of them timed out in the queue.
+Leaders are lost when a node's process gets too little of the cores that it shares with the trainers and the regions. Whether that happens to nodes with their own cores is not known.
+
+### With 128 nodes and 384 groups
+
+| what grows | cost | change |
+|---|---|---|
+| A new grid changed what every node had heard from group 0, so each sent 384 terms to every trainer | 131,072 messages for each grid | Only the leader of group 0 tells of it at once. A trainer that is cut off from that node hears up to 10 s later |
+| Each of those was encoded for itself | 120 µs | It is encoded once, and copied in 2.4 µs |
+| The judge merged 128 nodes' ages of 384 groups in maps, under the node's lock | 2.4 ms a second | Slices take 0.3 ms |
+| Every node asks group 0 about every opening | 131,072 questions at once took 4 s and 700 MB, on three nodes in one process | None. We guessed that they could fill the room which the leader needs to check an epoch, and deadlock. Pausing the group for 2 s did not bring that about |
+| Every node sends 11 KB of vitals as JSON to every other, each second | 3% of an origin node's CPU at the full rate | None |
+| Founding asks every node about every group that has no leader | 4,400 questions a second on each node, for 3 s, in the simulation | None |
+
 ## Tests that changed
 
 `api/testdata/publisher_scenarios.json` now drives both clients' lanes, backoff and limits on silence. Its 15 scenarios include every case of `client/lane_answers_test.go` and `test_lost_answers.py`, which were deleted.

@@ -34,4 +34,4 @@ These runs alternated, with nodes and trainers on the same three cores: `Benchma
 
 **The timeouts are fixed in both clients,** by [a window that follows each group's pace, and by passing over batches that cannot make it](../queues-for-each-node.md#timeouts). That test now passes.
 
-A limit on the openings under way at the leader of group 0 is untried. Neither half has been seen to lose a publish or give a wrong answer.
+[Four more remedies gained nothing](../opening-a-thousand-trainers.md#after-the-rebuild), and leaders are still lost where the nodes share full cores with the trainers. The leader of group 0 answered 131,072 questions at once. Neither half has been seen to lose a publish or give a wrong answer.

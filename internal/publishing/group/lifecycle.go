@@ -101,7 +101,8 @@ func (m *member) start(now time.Duration) {
 		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		// One append travels while a member syncs another, and all that is proposed meanwhile
 		// shares the next. So the busier a group is, the less an entry costs.
-		MaxSizePerMsg: 2 << 20, MaxInflightMsgs: 2,
+		// Those two bound the group's rate, and between busy machines they take up to a second: see journal/appends-in-flight.md.
+		MaxSizePerMsg: 8 << 20, MaxInflightMsgs: 2,
 		MaxCommittedSizePerReady: 16 << 20, MaxUncommittedEntriesSize: 256 << 20,
 	})
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/publishing/fitness"
+	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/wal"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
@@ -136,4 +137,59 @@ func TestAnUnfitLeaderHandsOverWithoutWaitingForItsNextQuestion(t *testing.T) {
 			first.declare(fitness.Healthy)
 		}
 	})
+}
+
+// Between busy machines an append can take a quarter of a second. A group of the target's shape takes 12 MB a second, and more after a pause.
+func TestAGroupKeepsItsRateWhenItsFollowersAreSlowToAnswer(t *testing.T) {
+	const entries, entryBytes, every, delay = 40, 1 << 20, 40 * time.Millisecond, 250 * time.Millisecond
+	w := newWorld(*from, 3, 1)
+	w.checkpointBytes = 1 << 30
+	if err := w.play(func() {
+		w.begin()
+		w.converge()
+		leader := w.leader(0).process
+		for _, m := range w.machines {
+			m.entryDelay = delay
+		}
+		var answered int
+		var longest time.Duration
+		for range entries {
+			const kindOfNotes = 3
+			filler, began := append([]byte{kindOfNotes, 0, 0, 0, 0, 0xff, 0xff, 0xff, 0xff}, make([]byte, entryBytes)...), w.now
+			done := func(uint64, error) { answered, longest = answered+1, max(longest, w.now-began) }
+			if err := leader.node.Propose(leader.clock(), 0, filler, done); err != nil {
+				w.violate("%v", err)
+			}
+			w.run(every)
+		}
+		w.run(5 * time.Second)
+		// An entry waits for at most one append before its own.
+		if answered < entries || longest > 3*delay {
+			w.violate("%d entries were answered, and one took %v", answered, longest)
+		}
+	}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestASickNodeFetchesOneSnapshotAtATime(t *testing.T) {
+	const groups = 3
+	w := newWorld(*from, 3, groups)
+	w.checkpointBytes = 1 << 10
+	laggard, most := w.machines[2], 0
+	w.bug.afterEvent = func(*group.Node) {
+		most = max(most, w.counts["fetching a snapshot"]-w.counts["snapshot loaded"]-w.counts["the snapshot did not arrive"])
+	}
+	if err := w.play(func() {
+		w.begin()
+		w.await(5*time.Second, func() string { return w.unwhole(time.Second) })
+		laggard.declare(fitness.Sick)
+		w.isolate(laggard, 6*time.Second)
+		w.run(12 * time.Second)
+		if loaded := w.counts["snapshot loaded"]; loaded < groups || most != 1 {
+			w.violate("%d snapshots were loaded, and %d fetched at once", loaded, most)
+		}
+	}); err != nil {
+		t.Error(err)
+	}
 }

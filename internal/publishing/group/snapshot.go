@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/publishing/fitness"
 	"github.com/larkfeed/freshet/internal/publishing/wal"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 )
@@ -37,7 +39,7 @@ func (n *Node) Snapshot(group int, spareBytes int64, ready func(stream func(io.W
 // fetch takes up a leader's offer. The member leaves Raft, makes the snapshot its
 // checkpoint, and starts from it just as it would after a crash.
 func (m *member) fetch(now time.Duration, from string, offered uint64) {
-	if m.saving || now < m.fetchAt || !m.node.hasRoomToFetch() {
+	if m.saving || now < m.fetchAt || !m.node.hasRoomToFetch() || !m.node.hasTimeToFetch() {
 		return
 	}
 	m.log.Info("fetching a snapshot", "from", from, "have", m.hard.Commit, "need", offered)
@@ -70,6 +72,13 @@ func (m *member) fetch(now time.Duration, from string, offered uint64) {
 			}
 		})
 	})
+}
+
+// hasTimeToFetch has a node that is unwell fetch one snapshot at a time. Several would each take so long
+// that their leaders' logs had moved on again, and would starve the groups that need this node for a quorum.
+func (n *Node) hasTimeToFetch() bool {
+	isWell := n.fitness == nil || n.fitness.State == fitness.Healthy && len(n.fitness.Shed) == 0
+	return isWell || !slices.ContainsFunc(n.groups, func(g *group) bool { return g.member != nil && g.member.phase == fetching })
 }
 
 // download runs on the machine's lane.
