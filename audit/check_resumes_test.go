@@ -55,3 +55,38 @@ func TestALossOrAStepBackwardIsCaughtAfterAResume(t *testing.T) {
 		}
 	}
 }
+
+func TestOneCommandRaisesAFurtherEraOnlyInAGroupThatLostItsWord(t *testing.T) {
+	one, two, three := []loggedResume{{0, 1}}, []loggedResume{{0, 2}}, []loggedResume{{0, 3}}
+	twice := append(one, two...)
+	for _, c := range []struct {
+		name     string
+		resumers []resumer
+		eras     uint64
+	}{
+		{"nothing went wrong", []resumer{{during: one}, {}}, 1},
+		{"one entry skipped an era", []resumer{{during: two}, {started: true}}, 1},
+		{"one leader did it twice, for no reason", []resumer{{during: twice}, {}}, 1},
+		{"it did so as another member restarted", []resumer{{during: twice}, {started: true}}, 2},
+		{"two leaders did it", []resumer{{during: one, ended: true}, {during: two}}, 2},
+		{"a leader died before it could log it", []resumer{{ended: true}, {during: two}}, 2},
+		{"the next one skipped an era too", []resumer{{ended: true}, {during: three}}, 2},
+		{"a node died that had not done it", []resumer{{before: one, ended: true}, {during: two}}, 1},
+		{"two leaders did it in another group", []resumer{{during: []loggedResume{{0, 1}, {1, 1}}}, {during: []loggedResume{{1, 2}}}}, 1},
+	} {
+		for shown := uint64(1); shown <= 3; shown++ {
+			r := &Record{Groups: 2, Tables: []Table{{}}, Rows: []Row{{Partition: 2}}, Hosts: []Host{{}, {Retired: true}}, BoundSince: never,
+				Batches:   []*Batch{{Rows: []int32{0}, Hashes: []uint64{3}, Versions: []uint64{10}, Done: second}},
+				Overrides: []moment{40 * second}, Resumes: []moment{40 * second}}
+			for group := range r.Groups {
+				for range furtherResumes(c.resumers, group) {
+					r.FurtherResumes = append(r.FurtherResumes, FurtherResume{group, 40 * second})
+				}
+			}
+			answer(r, 1, 70*second, Seen{0, shown*era + 100, 3})
+			if v := check(r); (v.counts["published"] == 0) != (shown <= c.eras) {
+				t.Errorf("%s: %d eras are allowed, and %d give %q", c.name, c.eras, shown, v.breaches["published"])
+			}
+		}
+	}
+}
