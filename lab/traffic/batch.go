@@ -1,7 +1,6 @@
 package traffic
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -40,7 +39,11 @@ var (
 // newBatch returns an empty batch, with room for so many weights.
 func newBatch(table string, weights int) *batch {
 	b, content := spareBatches.Get().(*batch), spareContents.Get().(*Batch)
-	*content = Batch{Table: table, Changes: content.Changes[:0], Weights: slices.Grow(content.Weights[:0], weights)}
+	if cap(content.Weights) < weights {
+		// Steps differ a little in size, and slices.Grow would copy the old weights.
+		content.Weights = make([]float32, 0, weights+weights/8)
+	}
+	*content = Batch{Table: table, Changes: content.Changes[:0], Weights: content.Weights[:0]}
 	*b = batch{table: table, content: content, judged: b.judged[:0], unjudged: b.unjudged[:0], digests: b.digests[:0], writes: b.writes[:0],
 		firstWrite: b.firstWrite[:0], isSettled: b.isSettled[:0]}
 	return b

@@ -94,7 +94,7 @@ func newNodeStream(ctx context.Context, b *burst) *nodeStream {
 }
 
 func (s *nodeStream) run(node *grpc.ClientConn) error {
-	stream, err := freshetv1.NewPublishServiceClient(node).PublishToNode(s.ctx)
+	stream, err := freshetv1.NewPublishServiceClient(node).PublishToNode(s.ctx, grpc.ForceCodecV2(newCodec()))
 	if err != nil {
 		return err
 	}
