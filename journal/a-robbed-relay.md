@@ -69,6 +69,20 @@ A run of 23 million rows a second had the move on the sender's evidence, and the
 - In two profiles, imports took 30% of a relay's process, and checkpoints 13%. So standing in costs less there than the rig's 1.6 times, and losing the import relieves a robbed relay by little.
 - A relay's redo log stopped 767 times, on healthy machines too. A partition of that size may gather 4 MB, which is about a second, and all logs wait for the slowest sync of a round. We think that is why, and did not check.
 
+## `sick-relay` failed
+
+It was played once, with `--size 32MB --regions 2 --shards 1 --seed 9501`, on three cores of a busy machine. The program lacked the rule about lagging, and the one about a robbed witness. No verdict was one of theft, and none named a sound relay.
+
+| fault | rows that failed | changes of importer, of at most 4 |
+|---|---|---|
+| cut from its site; large packets; stutter | 0 | 2 each |
+| slow card | 0 | **5** |
+| loss | 0 | **7** |
+| slow disk | **1.0 million** | **16** |
+
+From just after the slow card's fault until the end, the machine's own disk kept stalling under other work. All four relays, in both regions, said that they took no rows until their folders could note them, and at last every host refused.
+That is the likely cause, but it is not proved. The scenario has to be played again on a quiet disk.
+
 ## What still stands in the way
 
 1. **When both relays are starved, falling behind still costs more than keeping up.** A host's sessions left the log in some of those runs, and it then got almost no rows until the theft ended, perhaps because only one connection may catch up at a time.
