@@ -137,7 +137,7 @@ Leaders are lost when a node's process gets too little of the cores that it shar
 | Each of those was encoded for itself | 120 µs | It is encoded once, and copied in 2.4 µs |
 | The judge merged 128 nodes' ages of 384 groups in maps, under the node's lock | 2.4 ms a second | Slices take 0.3 ms |
 | Every node asks group 0 about every opening | 131,072 questions at once took 4 s and 700 MB, on three nodes in one process | None. We guessed that they could fill the room which the leader needs to check an epoch, and deadlock. Pausing the group for 2 s did not bring that about |
-| Every node sends 11 KB of vitals as JSON to every other, each second | 3% of an origin node's CPU at the full rate | None |
+| Every node sent 11 KB of vitals as JSON to every other, each second | Decoding JSON was 3% of an origin node's CPU at the full rate | The ages travel as varints. A report with only those takes 2.3 KB and 69 µs, and took 8.7 KB and 234 |
 | Founding asks every node about every group that has no leader | 4,400 questions a second on each node, for 3 s, in the simulation | None |
 
 ## Tests that changed

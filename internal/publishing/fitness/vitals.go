@@ -35,7 +35,7 @@ type Vitals struct {
 	Awaited []int `json:"-"`
 	// Ages is what the relays have told it: by region, for each group, the age of the frontier
 	// of the group's freshest partition. It is negative if that is not known.
-	Ages map[string][]time.Duration
+	Ages Ages
 	// Links has the regions to which it is connected.
 	Links map[string]Link
 	// Carried has the relays to which its connections are sound, with the
