@@ -43,6 +43,14 @@ One false alarm is left in principle: a leader that stays up, but whose first en
 It now asks each before and after a probe. The old check also held a host to its wait for every model after a start, though only by accident. The new one does so on purpose, in `two-models` too.
 
 `lifecycle` held on seed 101077. Hosts answered for another model 43 times while they refused `base`, but none passed a probe then, so that run does not show the alarm.
+A throw-away scenario then restarted one host on an overloaded link, and another behind a cut. With twice the budget, the first caught up too soon to show anything.
+
+| program | probes that passed for another model, each a breach under the old rule | breaches under the new |
+|---|---|---|
+| The product | 50 | 0 |
+| One that is ready though no model is | 54 | 66. Those printed were of the host behind the cut. |
+
+`two-models` held on seed 1112.
 
 ## `converge` in `large-layers`
 
@@ -54,7 +62,7 @@ No run has needed them yet.
 
 ## The previous version
 
-The upgrades now begin from `cce6a6c3`. With that, `upgrade` held on seed 1111, and `planted` caught all 48 false entries. `upgrade-in-chaos` was not played.
+The upgrades now begin from `cce6a6c3`. With that, `upgrade` held on seed 1111, and `upgrade-in-chaos` on 1112. `planted` caught all 48 false entries.
 
 ## A second reading of changed tests
 
