@@ -1,6 +1,6 @@
 # 1120: A `Ranker` trusted a tensor that was built from a weight's numbers
 
-**Fixed.** A wrong answer, found by reading the code for [1032](1032-metric-taken-for-a-cache.md).
+**Fixed in part.** A wrong answer, found by reading the code for [1032](1032-metric-taken-for-a-cache.md).
 
 **Symptom.** A model keeps `torch.full((4,), self.bias.item())`, `torch.tensor(self.weight.tolist())` or `torch.arange(n) * math.exp(self.scale.item())` in a global variable. After a refresh it went on using that tensor, with no error.
 
