@@ -81,7 +81,8 @@ It was played once, with `--size 32MB --regions 2 --shards 1 --seed 9501`, on th
 | slow disk | **1.0 million** | **16** |
 
 From just after the slow card's fault until the end, the machine's own disk kept stalling under other work. All four relays, in both regions, said that they took no rows until their folders could note them, and at last every host refused.
-That is the likely cause, but it is not proved. The scenario has to be played again on a quiet disk.
+That is the likely cause, but it is not proved. The slow disk was then played alone, on `4cdef8e7` and with all these rules, side by side. Every host stayed ready in both, but both were stopped before their last checks.
+The scenario has to be played again on a quiet disk.
 
 ## What still stands in the way
 
