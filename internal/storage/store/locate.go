@@ -18,11 +18,8 @@ const NoSlot Slot = math.MaxUint32
 // locateBatch is how many keys take each step together.
 const locateBatch = 128
 
-// probeBytes is how much of a segment is asked for, from a key's home on, and furtherBytes how much more for a key that is not there.
-const (
-	probeBytes   = 8 * near
-	furtherBytes = 2 * probeBytes
-)
+// probeBytes is how much of a segment is asked for, from a key's home on. Few keys lie further.
+const probeBytes = 64
 
 // Locate sets each of slots to the likely slot of the same key, or of a row just after it, or to NoSlot.
 // It asks for the key and version of each such row, but waits for none. So the caller must check the key.
@@ -54,24 +51,9 @@ func locate(slots []Slot, tables []*Table, keys []row.Key) {
 	var segments [locateBatch]*segment
 	askForHomes(&segments, tables, keys)
 	records := make([]*byte, 0, locateBatch)
-	far, further := make([]int, 0, locateBatch), make([]*entry, 0, locateBatch)
 	for i, key := range keys {
-		s, found := segments[i], false
-		if slots[i], found = s.guessNear(prefixOf(key)); found {
-			records = append(records, &tables[i].records.record(uint32(slots[i]))[0])
-			continue
-		}
-		far = append(far, i)
-		if next := s.home(prefixOf(key)) + near; next < len(s.entries) {
-			further = append(further, &s.entries[next])
-		}
-	}
-	// Segments are so full that about one key in eight lies further from its home. Those wait for memory together too.
-	prefetch.Each(further, furtherBytes)
-	prefetch.Each(records, valueOffset)
-	records = records[:0]
-	for _, i := range far {
-		if slots[i] = segments[i].guess(prefixOf(keys[i])); slots[i] != NoSlot {
+		slots[i] = segments[i].guess(prefixOf(key))
+		if slots[i] != NoSlot {
 			records = append(records, &tables[i].records.record(uint32(slots[i]))[0])
 		}
 	}

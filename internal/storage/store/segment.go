@@ -152,27 +152,21 @@ func countBelow(entries []entry, target entry) int {
 	return below
 }
 
-// near is how many entries from a key's home on are looked at together.
-const near = 8
-
-// guessNear is guess for a key that lies among those entries. It has no other branch to mispredict, and reads no other memory.
-func (s *segment) guessNear(prefix uint32) (_ Slot, found bool) {
-	position := s.home(prefix)
-	if position+near > len(s.entries) {
-		return NoSlot, false
-	}
-	e, target := (*[near]entry)(s.entries[position:]), uint64(prefix)
-	// An entry's prefix less the target is negative just if the entry is lower.
-	isBelow := func(e entry) uint64 { return (uint64(e>>32) - target) >> 63 }
-	below := isBelow(e[0]) + isBelow(e[1]) + isBelow(e[2]) + isBelow(e[3]) + isBelow(e[4]) + isBelow(e[5]) + isBelow(e[6]) + isBelow(e[7])
-	first := e[below%near]
-	return first.slot(), below < near && first != vacant && !first.flipped()
-}
-
 // guess returns the slot of the first entry from a prefix on, or NoSlot if there is none nearby.
 // It never follows a flipped entry, which may name a slot that holds no row.
 func (s *segment) guess(prefix uint32) Slot {
-	position := s.search(prefix)
+	const near = 8
+	// Nearly every key lies within the entries that were prefetched. Counting the lower ones among those has no branch to mispredict.
+	position, below := s.home(prefix), uint64(near)
+	if position+near <= len(s.entries) {
+		e, target := (*[near]entry)(s.entries[position:]), uint64(prefix)
+		// An entry's prefix less the target is negative just if the entry is lower.
+		isBelow := func(e entry) uint64 { return (uint64(e>>32) - target) >> 63 }
+		below = isBelow(e[0]) + isBelow(e[1]) + isBelow(e[2]) + isBelow(e[3]) + isBelow(e[4]) + isBelow(e[5]) + isBelow(e[6]) + isBelow(e[7])
+	}
+	if position += int(below); below == near {
+		position = s.search(prefix)
+	}
 	for _, e := range s.entries[position:min(position+near, len(s.entries))] {
 		if e != vacant && !e.flipped() {
 			return e.slot()
