@@ -184,7 +184,7 @@ func (c *Conn) Receive(now time.Duration, encoded []byte) error {
 	if c.outboxOverflows() {
 		return errors.New(c.options.Name + " asks faster than it reads the answers")
 	}
-	c.bulk = slices.ContainsFunc(frame.Messages, isBulk) && !slices.ContainsFunc(frame.Messages, isForwarded)
+	c.bulk = slices.ContainsFunc(frame.Messages, isBulk) && !slices.ContainsFunc(frame.Messages, isLive)
 	pingSent := frontier.Never
 	if frame.Echo != 0 {
 		pingSent = c.SentAt(frame.Echo)
@@ -213,18 +213,20 @@ func (c *Conn) receivePing(now time.Duration, frame *wire.Frame, pingSent time.D
 	}
 }
 
-// ReceivedBulk reports whether the last frame was part of a comparison or a catch-up. Inside a region such frames
-// come as fast as they are read, whereas forwarded blocks and their bases come at the pace of the link. Call it after Receive.
+// ReceivedBulk reports whether the last frame was part of a comparison, a catch-up or a replay of the log. Inside a region such frames
+// come as fast as they are read, whereas live blocks and their bases come at the pace of the link. Call it after Receive.
 func (c *Conn) ReceivedBulk() bool { return c.bulk }
 
-func isForwarded(message *wire.Message) bool { return message.GetForwarded() != nil }
+func isLive(message *wire.Message) bool {
+	return message.GetForwarded() != nil && !message.GetForwarded().Replayed
+}
 
 func isBulk(message *wire.Message) bool {
 	switch message.Body.(type) {
 	case *wire.Message_Rows, *wire.Message_Piece, *wire.Message_Digests, *wire.Message_Differences, *wire.Message_Check, *wire.Message_Checked:
 		return true
 	}
-	return false
+	return message.GetForwarded().GetReplayed()
 }
 
 // PingAt returns the ping that stands for a time. Its lowest bit makes the number

@@ -324,6 +324,7 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 		if out.Sender.Walking() {
 			out.stream.EndFrame()
 		}
+		out.noteReplay(turn.Now)
 		messages = out.Sender.Next(turn.Now, turn.Pace, &out.Peer.scratch, messages)
 	} else if out.Sender.HasLayer() {
 		messages = append(messages, out.Sender.NextPiece(turn.Now, turn.Pace))
@@ -398,6 +399,7 @@ func (out *Outbound) takeBlocks(turn mux.Turn, messages []*wire.Message) []*wire
 		return messages
 	}
 	before := len(messages)
+	out.noteReplay(turn.Now)
 	messages = out.Sender.AppendBlocks(turn.Pace, messages)
 	if len(messages) == before {
 		return messages // the entry only ended an audit
@@ -406,6 +408,13 @@ func (out *Outbound) takeBlocks(turn mux.Turn, messages []*wire.Message) []*wire
 	out.announce(turn.Now, messages[before])
 	out.stream.RequestTurns(!out.Sender.Idle(), false)
 	return messages
+}
+
+// noteReplay lets a plain host put its lookups before a replay. A relay may not, since its hosts wait for those rows too.
+func (out *Outbound) noteReplay(now time.Duration) {
+	if out.Peer.Remote.Role == Host {
+		out.Sender.NoteReplay(now)
+	}
 }
 
 func (out *Outbound) standing(turn mux.Turn) mux.Standing {

@@ -3186,10 +3186,12 @@ type Forwarded struct {
 	// The block's place in its run. It rises, and may skip.
 	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// These three are a fanout.Label. No flipped bit turns the number of one into another's.
-	Names         []byte `protobuf:"bytes,4,opt,name=names,proto3" json:"names,omitempty"`
-	Held          []byte `protobuf:"bytes,7,opt,name=held,proto3" json:"held,omitempty"`
-	Follows       uint32 `protobuf:"varint,9,opt,name=follows,proto3" json:"follows,omitempty"`
-	WantsReceipt  bool   `protobuf:"varint,6,opt,name=wants_receipt,json=wantsReceipt,proto3" json:"wants_receipt,omitempty"`
+	Names        []byte `protobuf:"bytes,4,opt,name=names,proto3" json:"names,omitempty"`
+	Held         []byte `protobuf:"bytes,7,opt,name=held,proto3" json:"held,omitempty"`
+	Follows      uint32 `protobuf:"varint,9,opt,name=follows,proto3" json:"follows,omitempty"`
+	WantsReceipt bool   `protobuf:"varint,6,opt,name=wants_receipt,json=wantsReceipt,proto3" json:"wants_receipt,omitempty"`
+	// The receiver is a plain host that has fallen behind in the log, so the blocks come as fast as it reads them. It is only a hint.
+	Replayed      bool `protobuf:"varint,10,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3269,6 +3271,13 @@ func (x *Forwarded) GetFollows() uint32 {
 func (x *Forwarded) GetWantsReceipt() bool {
 	if x != nil {
 		return x.WantsReceipt
+	}
+	return false
+}
+
+func (x *Forwarded) GetReplayed() bool {
+	if x != nil {
+		return x.Replayed
 	}
 	return false
 }
@@ -4517,7 +4526,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x06recent\x18U \x01(\x04R\x06recent\x12\x18\n" +
 	"\aundoing\x18\a \x01(\bR\aundoing\x12\x1d\n" +
 	"\n" +
-	"table_rows\x18< \x01(\rR\ttableRows\"\xc6\x01\n" +
+	"table_rows\x18< \x01(\rR\ttableRows\"\xe2\x01\n" +
 	"\tForwarded\x12&\n" +
 	"\x04rows\x18\x01 \x01(\v2\x12.freshet.wire.RowsR\x04rows\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x04R\x03run\x12\x16\n" +
@@ -4525,7 +4534,9 @@ const file_wire_proto_rawDesc = "" +
 	"\x05names\x18\x04 \x01(\fR\x05names\x12\x12\n" +
 	"\x04held\x18\a \x01(\fR\x04held\x12\x18\n" +
 	"\afollows\x18\t \x01(\rR\afollows\x12#\n" +
-	"\rwants_receipt\x18\x06 \x01(\bR\fwantsReceipt\"M\n" +
+	"\rwants_receipt\x18\x06 \x01(\bR\fwantsReceipt\x12\x1a\n" +
+	"\breplayed\x18\n" +
+	" \x01(\bR\breplayed\"M\n" +
 	"\aReceipt\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x16\n" +

@@ -153,7 +153,7 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 		ended := clock.Now()
 		workers.frameRead(arrived, ended)
 		worked := ended - began + workers.takeWorked()
-		// What comes over a budgeted link, or is forwarded from one, is paced already. A rest would only
+		// What comes over a budgeted link, or is forwarded from one at once, is paced already. A rest would only
 		// make a region stale, or a host fall so far behind that its relay had to send it raw rows.
 		isCatchUp := s.socket.permit == nil && s.peer.ReceivedBulk()
 		if !isCatchUp {
