@@ -70,8 +70,8 @@ type Conn struct {
 	// heard is when the last frame arrived.
 	heard atomic.Int64
 
-	// bulk is for ReceivedBulk. Only Receive writes it.
-	bulk bool
+	// bulk is for ReceivedBulk, and replay for ReceivedReplay. Only Receive writes them.
+	bulk, replay bool
 	// joined is the parts that have come of a message. Only Receive uses it.
 	joined []byte
 
@@ -185,6 +185,7 @@ func (c *Conn) Receive(now time.Duration, encoded []byte) error {
 		return errors.New(c.options.Name + " asks faster than it reads the answers")
 	}
 	c.bulk = slices.ContainsFunc(frame.Messages, isBulk) && !slices.ContainsFunc(frame.Messages, isLive)
+	c.replay = c.bulk && slices.ContainsFunc(frame.Messages, isReplayed)
 	pingSent := frontier.Never
 	if frame.Echo != 0 {
 		pingSent = c.SentAt(frame.Echo)
@@ -217,8 +218,13 @@ func (c *Conn) receivePing(now time.Duration, frame *wire.Frame, pingSent time.D
 // come as fast as they are read, whereas live blocks and their bases come at the pace of the link. Call it after Receive.
 func (c *Conn) ReceivedBulk() bool { return c.bulk }
 
+// ReceivedReplay reports whether that frame was of a replay, which its sender has found to have time to spare (feed/replayed.go).
+func (c *Conn) ReceivedReplay() bool { return c.replay }
+
+func isReplayed(message *wire.Message) bool { return message.GetForwarded().GetReplayed() }
+
 func isLive(message *wire.Message) bool {
-	return message.GetForwarded() != nil && !message.GetForwarded().Replayed
+	return message.GetForwarded() != nil && !isReplayed(message)
 }
 
 func isBulk(message *wire.Message) bool {
@@ -226,7 +232,7 @@ func isBulk(message *wire.Message) bool {
 	case *wire.Message_Rows, *wire.Message_Piece, *wire.Message_Digests, *wire.Message_Differences, *wire.Message_Check, *wire.Message_Checked:
 		return true
 	}
-	return message.GetForwarded().GetReplayed()
+	return isReplayed(message)
 }
 
 // PingAt returns the ping that stands for a time. Its lowest bit makes the number

@@ -7,7 +7,6 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
-	"github.com/larkfeed/freshet/internal/machine/background"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
@@ -91,13 +90,13 @@ type dispatcher struct {
 	*workers
 	ctx        context.Context // ends with the connection
 	allowances []allowance
-	// core is what the reader has taken for the present frame.
-	core background.Core
 }
 
 // DispatchRequest implements [replica.Dispatcher].
 func (d *dispatcher) DispatchRequest(id partition.CopyID, mayDrop bool, handle func(*coding.Decoder)) {
-	d.core.Release() // other connections must not wait for it through a rest
+	// Other connections must not wait for a core through a rest.
+	d.core.Release()
+	d.pacer = nil
 	d.Dispatch(id, func(decoder *coding.Decoder) {
 		d.allowances[id.Partition].spend(d.ctx, mayDrop, func() { handle(decoder) })
 	})

@@ -48,6 +48,7 @@ type peer interface {
 	SetDispatcher(replica.Dispatcher)
 	Receive(now time.Duration, frame []byte) error
 	ReceivedBulk() bool
+	ReceivedReplay() bool
 	IntakeBehind(now time.Duration)
 	Next(now time.Duration, dst []byte, bytesPerSecond float64) []byte
 	RestUntil() time.Duration

@@ -77,6 +77,8 @@ func (p *talk) SetDispatcher(replica.Dispatcher) {}
 
 func (p *talk) ReceivedBulk() bool { return true }
 
+func (p *talk) ReceivedReplay() bool { return false }
+
 func (p *talk) Receive(_ time.Duration, frame []byte) error {
 	if p.heard++; binary.BigEndian.Uint64(frame) != p.heard || !bytes.HasPrefix(filler, frame[8:]) {
 		p.damaged.Store(true)

@@ -131,14 +131,18 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 	defer workers.close()
 	dispatcher := &dispatcher{workers: workers, ctx: s.socket.ctx, allowances: allowances}
 	s.peer.SetDispatcher(dispatcher)
-	rests := false // whether the last frame was of a catch-up, which makes way for lookups by resting
+	rests := false   // whether the last frame was of a catch-up, which makes way for lookups by resting
+	replays := false // whether it was of a replay, which leaves them a core even if it cannot rest
 	live := saturation{windowBegan: clock.Now()}
 	deliver := func(frame []byte) error {
 		// Rows come over several connections, which together could take every core from the lookups.
-		// But within a region, one that is so busy that it shares out its messages must keep up first.
+		// But within a region, one that is so busy with live rows that it shares them out must keep up first.
 		arrived := clock.Now()
 		isLong := len(frame) >= longFrame && remote.Role != replica.Host
-		mayWait := !rests && !workers.shared
+		mayWait := !rests && (!workers.shared || replays)
+		if workers.pacer = nil; replays {
+			workers.pacer = pacer
+		}
 		if s.socket.permit != nil || isLong && mayWait {
 			dispatcher.core = pacer.TakeCore()
 		}
@@ -162,6 +166,9 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 		if !isCatchUp && remote.Role != replica.Host && live.add(arrived, ended) {
 			s.peer.IntakeBehind(ended)
 			pacer.FallsBehind(ended)
+		}
+		if isLong {
+			replays = isCatchUp && s.peer.ReceivedReplay()
 		}
 		rests = isCatchUp && !workers.shared && !pacer.Loaded(ended)
 		if rests {

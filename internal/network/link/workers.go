@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/coding"
+	"github.com/larkfeed/freshet/internal/machine/background"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
@@ -36,6 +37,9 @@ type workers struct {
 	running sync.WaitGroup
 	// frame is the one whose messages are being dispatched, or nil if its memory is never used again.
 	frame *frameBuffer
+	// core is what the reader has taken for that frame. pacer, unless nil, is from whom a worker takes one for each of its messages.
+	core  background.Core
+	pacer *background.Pacer
 
 	// shared says that messages go to the workers. It is chosen again at the end of each window.
 	shared      bool
@@ -62,6 +66,7 @@ type job struct {
 	handle func(*coding.Decoder)
 	// frame has been retained for the job.
 	frame *frameBuffer
+	pacer *background.Pacer
 }
 
 // workersForCores returns how many workers a connection may have on this machine.
@@ -110,14 +115,16 @@ func (w *workers) Dispatch(id partition.CopyID, handle func(*coding.Decoder)) {
 	own.pending.Add(1)
 	chosen.pending.Add(1)
 	w.frame.retain()
-	chosen.queue <- job{own, handle, w.frame}
+	w.core.Release() // the queue may be full, and its worker waiting for a core
+	chosen.queue <- job{own, handle, w.frame, w.pacer}
 }
 
 func (w *workers) serve(self *worker) {
 	var decoder coding.Decoder
 	for next := range self.queue {
-		began := clock.Now()
+		core, began := next.pacer.TakeCore(), clock.Now()
 		next.handle(&decoder)
+		core.Release()
 		next.frame.release()
 		took := int64(clock.Now() - began)
 		w.worked.Add(took)

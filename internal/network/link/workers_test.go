@@ -7,8 +7,11 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/coding"
+	"github.com/larkfeed/freshet/internal/machine/background"
+	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
@@ -92,5 +95,33 @@ func TestAnyTwoPartitionsOfABusyConnectionAreHandledSideBySide(t *testing.T) {
 			}
 			close(met)
 		})
+	}
+}
+
+func TestPacedWorkersLeaveLookupsACore(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	pacer := background.NewPacer(time.Minute)
+	pacer.LookedUp(clock.Now() + time.Hour)
+	w := newWorkers(2)
+	w.shared, w.pacer, w.core = true, pacer, pacer.TakeCore()
+	var working atomic.Int32
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		defer w.close()
+		for i := range 10 * workerQueue {
+			w.Dispatch(partition.BaseModel.Copy(partition.ID(i%2)), func(*coding.Decoder) {
+				defer working.Add(-1)
+				if working.Add(1) > 1 {
+					t.Error("workers have taken both cores")
+				}
+				time.Sleep(100 * time.Microsecond)
+			})
+		}
+	}()
+	select {
+	case <-finished:
+	case <-time.After(time.Minute):
+		t.Fatal("the reader waits for its workers, and has the core that they need")
 	}
 }
