@@ -90,6 +90,18 @@ type dispatcher struct {
 	*workers
 	ctx        context.Context // ends with the connection
 	allowances []allowance
+	// imports is nil unless the present frame brings rows from another site.
+	imports *importCores
+}
+
+// Dispatch implements [replica.Dispatcher].
+func (d *dispatcher) Dispatch(id partition.CopyID, handle func(*coding.Decoder)) {
+	imports := d.imports
+	if imports == nil {
+		d.workers.Dispatch(id, handle)
+		return
+	}
+	d.workers.Dispatch(id, func(decoder *coding.Decoder) { imports.run(func() { handle(decoder) }) })
 }
 
 // DispatchRequest implements [replica.Dispatcher].
@@ -97,7 +109,7 @@ func (d *dispatcher) DispatchRequest(id partition.CopyID, mayDrop bool, handle f
 	// Other connections must not wait for a core through a rest.
 	d.core.Release()
 	d.pacer = nil
-	d.Dispatch(id, func(decoder *coding.Decoder) {
+	d.workers.Dispatch(id, func(decoder *coding.Decoder) {
 		d.allowances[id.Partition].spend(d.ctx, mayDrop, func() { handle(decoder) })
 	})
 }
