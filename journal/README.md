@@ -213,6 +213,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The cost of a row and of a mirrored step, old beside new](runs-of-cost.md)
 - [Images, and fills that resume](images-and-fills-that-resume.md)
 - [A fill's tail, and where a shard's recoveries spent their time](a-fills-tail.md)
+- [Where a replay spends its time](where-a-replay-spends-its-time.md)
 - [Getting back to the log on four cores](back-to-the-log.md)
 - [Surveying a table in the order of its memory](surveying-by-slot.md)
 - [A benchmark in the shape of one shard](the-shard-benchmark.md), with the figures that later work is measured against

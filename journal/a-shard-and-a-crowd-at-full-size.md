@@ -59,5 +59,5 @@ By medians the origin takes **0.60 of the reference's CPU,** against a target of
 
 ## Next
 
-- Find where the time after a pause goes on a slower machine, and why hosts without a fault fall behind when CPU is short.
+- [A later entry](where-a-replay-spends-its-time.md) says where the time after a pause goes.
 - Run `origin-overload` to its end on a quiet machine.

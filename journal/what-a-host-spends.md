@@ -70,7 +70,7 @@ Eight other cores ran `serve --parts latency --size 512MB --writes 100000` meanw
 So a host takes 0.42 of the reference's CPU there, for a target of 0.45. At that rate only two fifths of its time is rows. The rest is wake-ups, frames and the lab's own calls.
 While rows are applied the p99 is a tenth higher, but the reference's origin took only 78,000 to 90,000 of the 100,000 rows a second.
 
-The last line is a fault, which is older than these changes and is [still open](bugs/930-slow-lookups-during-a-replay.md).
+The last line is a fault, which is older than these changes and was [fixed later](bugs/930-slow-lookups-during-a-replay.md).
 
 ## Inserts and deletes
 
@@ -102,7 +102,6 @@ Both are the price of an index of ten bytes a row, and were left.
 
 ## Next
 
-- Lookups during a replay come first.
 - A row is hashed four times: its new record, its sum from the relay, the record that it replaces, and its new record again under the write lock. That is 0.07 µs.
   The last could go for the value, since the stored checksum would show such a flip at the next read. One carry-less CRC of 64 bits could replace the first two, but changes the form that relays keep.
 - Finding rows is 0.1 µs, most of it two misses of the TLB. Only naming rows by slot would remove one.

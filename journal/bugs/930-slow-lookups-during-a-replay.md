@@ -1,11 +1,11 @@
 # A host's lookups are slow while it replays the log
 
-**Open.** No answer is wrong, and no test in CI shows it.
+**Fixed.** No answer was wrong.
 
     freshet-lab serve --parts latency --size 512MB
 
 That pauses a host of two cores while a quarter of its rows change, and then times lookups until it has caught up.
-`b66370e3` is sent raw rows, rests between them, and takes about 3 s. A host now replays the relay's log in about 0.4 s, and its lookups wait meanwhile.
+`b66370e3` is sent raw rows, rests between them, and takes about 3 s. With the log a host replayed them in about 0.4 s, and its lookups waited meanwhile.
 
 | p99 while catching up, ms | |
 |---|---|
@@ -18,14 +18,28 @@ That pauses a host of two cores while a quarter of its rows change, and then tim
 
 The last three lines are from a machine that had other work, where the quiet p99 was 1.1 to 3.9 ms. All three changes were removed, since none comes near the reference.
 
-## What is known
+## Cause
 
-Read from the code: `mux.Conn.ReceivedBulk` takes forwarded blocks for live rows, so a replay never rests. It also makes its connection busy, and a busy connection takes no core from the pacer (`link/session.go`).
-So the connections to two relays can take both cores, and Go then looks at the network only every 10 ms. The first change ends that, and the lookups were still slow. The rest of the cause is not known.
+A host took replayed blocks for live ones, so it never rested. The replay then filled its connections' readers, and `Pacer.FallsBehind` gave it the core that is kept for lookups.
+That is probably why the three changes above failed: each took a core from a pacer that had stopped keeping one.
 
-A host that wakes a thread only for the first frame of a burst may have added to it. The runs cannot tell.
+## Fix
 
-## Next
+The relay [marks](../../internal/feeding/feed/replayed.go) a host's blocks as replayed, from one that has waited a second until the end of the log. The host treats those as it does any catch-up, and rests between them.
+If its live rows are too much work for rests, it still leaves lookups one core. A replay that is not on course to end within the time that the log keeps blocks is not marked, and so takes all cores as before.
 
-Take an execution trace of the host during the replay, on quiet cores. Then try telling a replay from live blocks, by the age of the frontier, and resting in it as a catch-up of raw rows does.
-That must not slow `bench/shard faults`, whose hosts answer lookups too. A relay that serves probably has the same fault.
+These are two rounds each with `--size 256MB --cores 4 --length 1s --writes 20000`, beside other work. The last line is a build in which `Pacer.Loaded` is always true.
+
+| | p99 while catching up, ms | it lasted, s |
+|---|---|---|
+| before | 19, 56 | 0.3, 0.5 |
+| marked blocks, with rests | 4.7, 1.6 | 1.3, 1.3 |
+| a host that cannot rest, and leaves one core | 6.1, 5.7 | 0.4, 0.3 |
+
+The times are inferred from the number of lookups. At 512 MB on eight cores the old program had 99 and 165 ms. The new one's runs at that size were [lost to a time limit](../where-a-replay-spends-its-time.md#the-whole-case-in-turns).
+
+**What it costs.** A lightly loaded host is stale for about three times as long after a pause, which is still less than with `b66370e3`.
+
+**What is left.** A relay that serves takes all its blocks for live, on purpose, since its hosts wait for them. So does a host with a frame that has both kinds. No measurement had writes during the replay.
+
+**Tests.** `TestAHostIsToldOfAReplayUntilItHasCaughtUp` in the simulation, `feed/replayed_test.go`, and `TestPacedWorkersLeaveLookupsACore`. Only the lab times the lookups.

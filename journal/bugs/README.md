@@ -503,7 +503,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 900: [One stall failed batches that had half of their time left](900-one-stall-fails-batches.md)
 - 901: [A few lookups with short deadlines made an idle host seem overloaded](901-hasty-lookups-hold-back-others.md)
 - 902: [A writer that shared hot rows with another hardly cleared its backlog](902-overtaken-lane-shrinks-its-window.md)
-- 930: [A host's lookups are slow while it replays the log](930-slow-lookups-during-a-replay.md) (open)
+- 930: [A host's lookups are slow while it replays the log](930-slow-lookups-during-a-replay.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
