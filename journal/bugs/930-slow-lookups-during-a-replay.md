@@ -34,9 +34,13 @@ These are two rounds each with `--size 256MB --cores 4 --length 1s --writes 2000
 |---|---|---|
 | before | 19, 56 | 0.3, 0.5 |
 | marked blocks, with rests | 4.7, 1.6 | 1.3, 1.3 |
+| the same, and no marks on a narrow connection | 1.4, 6.8 | 1.2, 1.2 |
 | a host that cannot rest, and leaves one core | 6.1, 5.7 | 0.4, 0.3 |
 
 The times are inferred from the number of lookups. At 512 MB on eight cores the old program had 99 and 165 ms. The new one's runs at that size were [lost to a time limit](../where-a-replay-spends-its-time.md#the-whole-case-in-turns).
+
+**What failed.** Blocks were first marked on every connection. In `TestAFillEndsOnACardThatIsThinnerThanTheBlocks` the host's frontier then got 49 s old, against a limit of 48, though a mark is only two bytes.
+A [narrow](../../internal/feeding/mux/narrow.go) connection paces the blocks by itself, so it now carries no marks.
 
 **What it costs.** A lightly loaded host is stale for about three times as long after a pause, which is still less than with `b66370e3`.
 

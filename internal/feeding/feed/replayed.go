@@ -40,3 +40,6 @@ func (s *Sender) NoteReplay(now time.Duration) {
 	spent := float64(now-at.replay.began) / float64(p.keepsBlocksFor())
 	at.replay.onCourse = float64(lacks) <= float64(at.replay.rows)*(1+replaySlack-spent)
 }
+
+// EndReplay stops marking blocks, until NoteReplay begins another replay.
+func (s *Sender) EndReplay() { s.cursor.replay = logReplay{} }

@@ -324,7 +324,7 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 		if out.Sender.Walking() {
 			out.stream.EndFrame()
 		}
-		out.noteReplay(turn.Now)
+		out.noteReplay(turn)
 		messages = out.Sender.Next(turn.Now, turn.Pace, &out.Peer.scratch, messages)
 	} else if out.Sender.HasLayer() {
 		messages = append(messages, out.Sender.NextPiece(turn.Now, turn.Pace))
@@ -399,7 +399,7 @@ func (out *Outbound) takeBlocks(turn mux.Turn, messages []*wire.Message) []*wire
 		return messages
 	}
 	before := len(messages)
-	out.noteReplay(turn.Now)
+	out.noteReplay(turn)
 	messages = out.Sender.AppendBlocks(turn.Pace, messages)
 	if len(messages) == before {
 		return messages // the entry only ended an audit
@@ -411,9 +411,12 @@ func (out *Outbound) takeBlocks(turn mux.Turn, messages []*wire.Message) []*wire
 }
 
 // noteReplay lets a plain host put its lookups before a replay. A relay may not, since its hosts wait for those rows too.
-func (out *Outbound) noteReplay(now time.Duration) {
-	if out.Peer.Remote.Role == Host {
-		out.Sender.NoteReplay(now)
+// A narrow connection paces the blocks by itself, and has no bytes to spare for marks.
+func (out *Outbound) noteReplay(turn mux.Turn) {
+	if out.Peer.Remote.Role == Host && !turn.Narrow {
+		out.Sender.NoteReplay(turn.Now)
+	} else {
+		out.Sender.EndReplay()
 	}
 }
 
