@@ -69,15 +69,12 @@ func Founding(groups int, nodes []string) []Seats {
 }
 
 // takeDistances returns the distances around the ring whose three gaps have been used least, and counts those as used.
-// Of those it prefers gaps of a quarter of the ring. Nodes that are listed together often share a rack or a host, and are then slow or down together.
 func takeDistances(gapUses []int) (best [Size]int) {
-	least, widest := math.MaxInt, 0
+	least := math.MaxInt
 	for near := 1; near < len(gapUses); near++ {
 		for far := near + 1; far < len(gapUses); far++ {
-			uses := gapUses[near] + gapUses[far] + gapUses[far-near]
-			width := min(near, far-near, len(gapUses)-far, max(len(gapUses)/4, 1))
-			if uses < least || uses == least && width > widest {
-				least, widest = uses, width
+			if uses := gapUses[near] + gapUses[far] + gapUses[far-near]; uses < least {
+				least = uses
 				best = [Size]int{0, near, far}
 			}
 		}

@@ -119,15 +119,3 @@ func TestCopiesArePacedAndAllGetDone(t *testing.T) {
 		}
 	}
 }
-
-func TestNodesThatAreListedTogetherShareNoGroupOfALargeCluster(t *testing.T) {
-	nodes := names(128)
-	for group, seats := range Founding(384, nodes) {
-		for seat, node := range seats {
-			gap := (slices.Index(nodes, seats[(seat+1)%Size]) - slices.Index(nodes, node) + len(nodes)) % len(nodes)
-			if min(gap, len(nodes)-gap) < len(nodes)/4 {
-				t.Fatalf("group %d is on %v", group, seats)
-			}
-		}
-	}
-}
