@@ -18,8 +18,8 @@ const (
 	probationHalfLife = 10 * time.Minute
 	// setback is what each slow second adds. So noise cannot keep a machine out that is well for over nine tenths of the time.
 	setback = 10 * time.Second
-	// leastProbation is enough if the node is needed.
-	leastProbation = 3 * time.Second
+	// A node that is needed serves only one neededPart of it. So a group that is too much for all its members moves ever less often.
+	neededPart = 6
 )
 
 // probation says when a node whose machine was slow may lead more.
@@ -46,10 +46,15 @@ func (p *probation) prolong(now time.Duration) {
 	p.endsAt, p.slowAt = min(max(p.endsAt, now)+setback, now+p.length), now
 }
 
-// allows reports whether the node may lead a group again. Its record counts for little if the group is doing badly elsewhere.
+func (p *probation) mayEndEarly(now time.Duration) bool { return now-p.slowAt >= p.length/neededPart }
+
+// allows reports whether the node may lead a group again. Its record counts for little if the group is doing far worse than others.
 func (p *probation) allows(now time.Duration, group int, peers []*Report) bool {
-	struggles := func(peer *Report) bool {
-		return peer.Vitals.Pace.Publish > shedPublish && slices.Contains(peer.Vitals.Groups, group)
+	if hasEnded := now >= p.endsAt; hasEnded || !p.mayEndEarly(now) {
+		return hasEnded
 	}
-	return now >= p.endsAt || now-p.slowAt >= leastProbation && slices.ContainsFunc(peers, struggles)
+	usual, _ := usualVitals(peers)
+	return slices.ContainsFunc(peers, func(peer *Report) bool {
+		return peer.Vitals.Pace.Publish > max(shedPublish, queueing*usual.Pace.Publish) && slices.Contains(peer.Vitals.Groups, group)
+	})
 }

@@ -66,11 +66,16 @@ func TestAMachineThatLooksSlowNowAndThenStillEndsALongProbation(t *testing.T) {
 func TestAGroupComesBackEarlyIfItsStandInStruggles(t *testing.T) {
 	s := newHastyShedder()
 	s.slowBurst()
-	s.peer.Pace.Publish, s.peer.Groups = time.Second, []int{1}
+	s.standIn = new(s.peer)
+	s.standIn.Pace.Publish, s.standIn.Groups = time.Second, []int{1}
 	if s.run(6 * time.Second); len(s.led()) == ownGroups {
 		t.Fatal("it came back for the trouble of another group")
 	}
-	s.peer.Groups = []int{12}
+	s.standIn.Groups, s.peer.Pace.Publish = []int{12}, time.Second/2
+	if s.run(3 * time.Second); len(s.led()) == ownGroups {
+		t.Fatal("it came back though all nodes struggle")
+	}
+	s.peer.Pace.Publish = 20 * time.Millisecond
 	if took := s.timeUntilItLeads(ownGroups); took > 2*time.Second {
 		t.Errorf("it came back after %v", took)
 	}

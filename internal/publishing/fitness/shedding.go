@@ -137,7 +137,7 @@ func (s *shedding) allowsTrial(now time.Duration, own Vitals, peers []*Report) b
 }
 
 func (s *shedding) isInReserve(now time.Duration) bool {
-	return (len(s.groups) > 0 || s.wasSlow) && now-s.probation.slowAt >= leastProbation
+	return (len(s.groups) > 0 || s.wasSlow) && s.probation.mayEndEarly(now)
 }
 
 // endTrial leaves to the others the groups that a node has yet to lead, if its machine was slow. They then come back one at a time.

@@ -31,6 +31,8 @@ type shedder struct {
 	stolen          float64
 	heirless        []int
 	peer            fitness.Vitals
+	// standIn, unless nil, takes the place of one peer.
+	standIn *fitness.Vitals
 	// shedAt and returnedAt have the time of each move, and wasSick says that there has been a verdict.
 	shedAt, returnedAt []time.Duration
 	wasSick            bool
@@ -60,7 +62,11 @@ func (s *shedder) leavesToOthers(group int) bool {
 func (s *shedder) led() []int { return slices.DeleteFunc([]int{0, 4, 8, 12}, s.leavesToOthers) }
 
 func (s *shedder) peers() map[string]*fitness.Report {
-	return map[string]*fitness.Report{"a": {Vitals: s.peer}, "b": {Vitals: s.peer}, "c": {Vitals: s.peer}}
+	a := s.peer
+	if s.standIn != nil {
+		a = *s.standIn
+	}
+	return map[string]*fitness.Report{"a": {Vitals: a}, "b": {Vitals: s.peer}, "c": {Vitals: s.peer}}
 }
 
 func (s *shedder) run(span time.Duration) {

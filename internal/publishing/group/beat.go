@@ -51,6 +51,8 @@ func (l *leadership) beat(now time.Duration) {
 	for ; l.ticksOwed > 0; l.ticksOwed-- {
 		m.raft.Tick()
 	}
+	// Raft gives a handover one election timeout, and then takes proposals again. A slow leader would never get to the end of its log.
+	l.leaveIfUnfit(now)
 }
 
 // holdForBeat keeps a follower's request for a confirmation, in place of any earlier one.
