@@ -132,3 +132,30 @@ func TestASlowMachineIsTheWorseHeirHoweverIdle(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowNodeTakesBackAGroupThatIsStrandedOnAFarSlowerOne(t *testing.T) {
+	s := newHastyShedder()
+	s.stolen, s.room = 0.4, ownGroups-1
+	s.run(10 * time.Second)
+	s.room, s.standIn, s.standInsShed = ownGroups, new(s.peer), []int{12}
+	s.standIn.Groups, s.standIn.Pace.Publish, s.standIn.Stolen = []int{12}, time.Second, 0.45
+	if s.run(time.Minute); len(s.led()) == ownGroups {
+		t.Fatal("it took the group from a machine that is no worse")
+	}
+	s.standIn.Stolen = 0.7
+	if took := s.timeUntilItLeads(ownGroups); took > 2*time.Second {
+		t.Errorf("it took the group after %v", took)
+	}
+}
+
+func TestAMildlySlowNodeKeepsGroupsThatWouldFindNoRoomElsewhere(t *testing.T) {
+	s := newHastyShedder()
+	s.speed, s.room, s.heirless = 1/1.6, 0, s.led()
+	if s.run(time.Minute); len(s.shedAt) > 0 || s.wasSick {
+		t.Errorf("it shed at %v, and says %+v", s.shedAt, s.report)
+	}
+	s.speed = 0.2
+	if s.run(time.Second); len(s.shedAt) == 0 {
+		t.Error("it keeps them however slow it is")
+	}
+}

@@ -69,7 +69,9 @@ func (j *Judge) Glance(now time.Duration, sample Sample, others func() map[strin
 	if s.strained++; pace.Publish <= harmlessPublish {
 		s.calm, s.strained = present, 0
 	} else if pace.Publish <= shedPublish {
-		s.calm, s.strained = previous, 1 // or a long stretch of short waits would hide that the machine has just slowed down
+		s.calm, s.strained = previous, 1
+	} else if now-s.calm.at > 2*interval {
+		s.calm = previous // or a long queue would hide that the machine has just slowed down
 	}
 	if j.report == nil || s.strained == 0 {
 		return nil, false
@@ -99,6 +101,7 @@ func (j *Judge) Glance(now time.Duration, sample Sample, others func() map[strin
 func (j *Judge) shedIfSlow(now time.Duration, own Vitals, sample Sample, peers []*Report) bool {
 	s := &j.shedding
 	group, found := s.nextToGo(sample)
+	own.Heirless = found && slices.Contains(sample.Heirless, group)
 	isRelapse := j.state == OnTrial && s.wasSlow
 	if !isRelapse && (j.state != Healthy || !found) || j.slowness.examine(own, peers).severity <= 0 {
 		return false
@@ -156,18 +159,28 @@ func (j *Judge) takeBack(now time.Duration, own Vitals, peers []*Report) {
 	if len(s.groups) == 0 && !s.wasSlow {
 		return
 	}
-	if j.slowness.examineAgain(own, peers).severity > 0 {
+	isSlow := j.slowness.examineAgain(own, peers).severity > 0
+	if isSlow {
 		s.probation.prolong(now)
-		return
 	}
 	for i, group := range slices.Backward(s.groups) {
-		if now >= s.nextReturnAt && s.probation.allows(now, group, peers) {
-			j.log.Info("this node keeps up again, and takes one group back", "group", group, "early", now < s.probation.endsAt)
+		if now >= s.nextReturnAt && (!isSlow && s.probation.allows(now, group, peers) || isStranded(group, own, peers)) {
+			j.log.Info("this node takes one group back", "group", group, "early", now < s.probation.endsAt, "still_slow", isSlow)
 			s.groups = slices.Delete(slices.Clone(s.groups), i, i+1)
 			s.nextReturnAt, s.probation.triedAt = now+returnEvery, now
 			return
 		}
 	}
+}
+
+// isStranded reports whether a group queues on a far slower machine than this one, which wants to be rid of it too.
+func isStranded(group int, own Vitals, peers []*Report) bool {
+	return slices.ContainsFunc(peers, func(peer *Report) bool {
+		v := peer.Vitals
+		isUnwanted := slices.Contains(v.Groups, group) && (peer.State == Sick || slices.Contains(peer.Shed, group))
+		isFarSlower := v.isRobbedBeside(own, muchSlower) || !own.isRobbedBeside(v, slower) && v.Pace.Speed > 0 && own.Pace.Speed >= slowerIfHeirless*v.Pace.Speed
+		return isUnwanted && isFarSlower && v.Pace.Publish > max(shedPublish, own.Pace.Publish)
+	})
 }
 
 // carriesLess reports whether a node leaves some of its groups to the others.

@@ -32,7 +32,8 @@ type shedder struct {
 	heirless        []int
 	peer            fitness.Vitals
 	// standIn, unless nil, takes the place of one peer.
-	standIn *fitness.Vitals
+	standIn      *fitness.Vitals
+	standInsShed []int
 	// shedAt and returnedAt have the time of each move, and wasSick says that there has been a verdict.
 	shedAt, returnedAt []time.Duration
 	wasSick            bool
@@ -66,7 +67,7 @@ func (s *shedder) peers() map[string]*fitness.Report {
 	if s.standIn != nil {
 		a = *s.standIn
 	}
-	return map[string]*fitness.Report{"a": {Vitals: a}, "b": {Vitals: s.peer}, "c": {Vitals: s.peer}}
+	return map[string]*fitness.Report{"a": {Vitals: a, Shed: s.standInsShed}, "b": {Vitals: s.peer}, "c": {Vitals: s.peer}}
 }
 
 func (s *shedder) run(span time.Duration) {

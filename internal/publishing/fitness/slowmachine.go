@@ -64,6 +64,8 @@ const (
 	slower     = 1.2
 	// Among nodes whose cores are all full, one must be this much slower again. Equal nodes on one core have differed by 4.4 times.
 	slowerAmongOverloaded = 5
+	// And this much if its groups could only go to machines that have no room either.
+	slowerIfHeirless = 2
 	// Its publishes queue if they take queueing times as long as the others', and longer than harmlessPublish.
 	queueing        = 3
 	harmlessPublish = 50 * time.Millisecond
@@ -71,9 +73,9 @@ const (
 	lighterLoad = 0.6
 )
 
-// IsSuspect reports whether a node's machine is slow or has lately been, so that it is the last to be given another's group. The report may be nil.
+// IsSuspect reports whether a node's machine is slow or has lately been, or its publishes queue, so that it is the last to be given another's group. The report may be nil.
 func (r *Report) IsSuspect() bool {
-	return r != nil && (r.carriesLess() || r.Vitals.isRobbedBeside(Vitals{}, muchSlower))
+	return r != nil && (r.carriesLess() || r.Vitals.Pace.Publish > shedPublish || r.Vitals.isRobbedBeside(Vitals{}, muchSlower))
 }
 
 // busier is less than what one more group adds to a node that leads three.
@@ -121,6 +123,9 @@ func (s *slowness) examine(own Vitals, peers []*Report) finding {
 	limit := muchSlower * extraWork
 	if usual.Slowdown.IsSevere() && isOverloaded(own, peers) {
 		limit *= slowerAmongOverloaded
+	}
+	if own.Heirless {
+		limit *= slowerIfHeirless
 	}
 	isSlow := usual.Pace.Speed >= limit*own.Pace.Speed || own.isRobbedBeside(usual, muchSlower)
 	queues := own.Pace.Publish > max(harmlessPublish, queueing*usual.Pace.Publish)

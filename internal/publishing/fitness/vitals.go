@@ -33,6 +33,8 @@ type Vitals struct {
 	Groups []int
 	// Awaited is the last [Sample]'s.
 	Awaited []int `json:"-"`
+	// Heirless says that all its groups are among the last [Sample]'s.
+	Heirless bool `json:"-"`
 	// Ages is what the relays have told it: by region, for each group, the age of the frontier
 	// of the group's freshest partition. It is negative if that is not known.
 	Ages map[string][]time.Duration
@@ -86,7 +88,7 @@ type Sample struct {
 	// Groups lists those that it leads, and has had time to start feeding. Share is their part of all groups.
 	Groups []int
 	Share  float64
-	// Heirless lists the groups that it leads, and that no other member could take which is fit and has a sound machine.
+	// Heirless lists the groups that it leads, and that no other member could take which is fit and not suspect.
 	Heirless []int
 	// LedShare also counts those that it has only just begun to lead.
 	LedShare float64
@@ -141,6 +143,7 @@ func (r *Recorder) Take(connections map[string][]budget.Progress, budgets map[st
 		Publishers:  r.last.Publishers,
 		Groups:      r.last.Groups,
 		Awaited:     r.last.Awaited,
+		Heirless:    len(r.last.Heirless) > 0 && len(without(r.last.Groups, r.last.Heirless)) == 0,
 		AwaitsGroup: r.last.AwaitsGroup,
 		Deposed:     r.last.Depositions > r.first.Depositions,
 		Share:       r.sum.Share / float64(r.samples),

@@ -53,6 +53,9 @@ func (e *election) postpone(now time.Duration) {
 	if m.unfit() {
 		turn += 2 * seats * seatStagger // after every fit member, even a cold one
 	}
+	if m.unfit() && now < e.mayStepDownAt {
+		turn += 2 * seats * seatStagger // and after the unfit ones, if it has just stepped down
+	}
 	jitter := time.Duration(m.node.options.Random.Int64N(int64(seatStagger / 2)))
 	e.campaignAt = now + time.Duration(max(e.leaderlessTerms, 1))*leaderSilence + TickEvery + turn + jitter
 }

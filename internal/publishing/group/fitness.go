@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/larkfeed/freshet/internal/publishing/fitness"
 )
@@ -16,6 +17,8 @@ import (
 const (
 	// handoverTimeout is how long an unfit leader tries to hand over before it simply steps down.
 	handoverTimeout = 2500 * time.Millisecond
+	// An unfit leader whose publishes wait for heldUp takes none for up to awaitHeirFor, and then takes them for at least as long.
+	heldUp, awaitHeirFor = 500 * time.Millisecond, 2500 * time.Millisecond
 	// stepDownEvery keeps a member that wins the election after all from stepping down again and again.
 	stepDownEvery = 30 * time.Second
 	// A new leader spends its group's share of the links only after its lease has begun and the budget has settled.
@@ -46,12 +49,41 @@ func (l *leadership) leaveIfUnfit(now time.Duration) bool {
 	if !m.unfit() || !m.established() || m.raft.BasicStatus().LeadTransferee != raft.None {
 		return false
 	}
-	for _, s := range m.membership.Seats {
-		if h, answered := m.answers[s.Node]; answered && h.ID == s.ID && !h.differs && now-h.at < 2*askIdly && l.beginHandover(now, h.answer) {
+	var lagging, longest uint64
+	progress := l.progress()
+	for place, s := range m.membership.Seats {
+		h, answered := m.answers[s.Node]
+		if !answered || h.ID != s.ID || h.differs || now-h.at >= 2*askIdly {
+			continue
+		}
+		if l.beginHandover(now, h.answer) {
 			return true
 		}
+		if p := progress[s.ID]; s.Voter && p.State == tracker.StateReplicate && p.Match > longest && l.wouldLeadBetter(now, h.answer, place) {
+			lagging, longest = s.ID, p.Match
+		}
 	}
-	return false
+	if lagging == raft.None || !l.mayAwaitHeir(now) {
+		return false
+	}
+	l.transfer(now, lagging)
+	return true
+}
+
+// mayAwaitHeir reports whether a handover may go to a member that is behind. The leader takes no proposals during one, which is
+// the only way for a member to catch up with a leader that cannot send as fast as it takes. So this is for a group that is held up already.
+func (l *leadership) mayAwaitHeir(now time.Duration) bool {
+	isHeldUp := now-max(l.fitAt, l.began) > 2*askIdly && now-l.began > settleTime && l.commitWait(now) > heldUp
+	if isHeldUp && (l.awaitHeirUntil == 0 || now > l.awaitHeirUntil+awaitHeirFor) {
+		l.awaitHeirUntil = now + awaitHeirFor
+	}
+	return now < l.awaitHeirUntil
+}
+
+// hasElectableHeir reports whether a fit voter has said that it has all that the leader has applied.
+func (l *leadership) hasElectableHeir(now time.Duration) bool {
+	m := l.member
+	return slices.ContainsFunc(m.membership.Seats[:], func(s seat) bool { return l.isFitVoter(now, s) && m.answers[s.Node].Last.Index >= l.handed })
 }
 
 // FitnessOfOthers returns, by name, what the nodes that share a group with this one have lately said of themselves.
@@ -142,19 +174,20 @@ func (l *leadership) hasBetterSuccessor(now time.Duration, place int) bool {
 // get through, while heartbeats do. But then the leader's log is the longest, and it will
 // vote for nobody. So both other voters must be up, to elect one of themselves.
 //
-// The time counts from when there is a fit voter. An election stops the group for a second, and a handover does not.
+// The time counts from when there is a fit voter that has all that was applied, so it does not run while a handover is getting the log across.
+// An election stops the group for a second, and a handover does not.
 func (l *leadership) mustStepDown(now time.Duration) bool {
 	m := l.member
 	if !m.unfit() || now-max(l.fitAt, l.aloneAt) < handoverTimeout || now < m.election.mayStepDownAt {
 		return false
 	}
-	others, hasSuccessor := 0, false
+	others := 0
 	for _, s := range m.membership.Seats {
 		if s.Voter && m.seated(now, s.Node) {
 			others++
-			hasSuccessor = hasSuccessor || l.isFitVoter(now, s) && m.answers[s.Node].Last.Index >= l.handed
 		}
 	}
+	hasSuccessor := l.hasElectableHeir(now)
 	return others == seats-1 && hasSuccessor
 }
 

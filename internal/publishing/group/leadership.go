@@ -40,8 +40,10 @@ type leadership struct {
 	furthestAt time.Duration
 	// fitAt is the last tick at which the node was fit to lead, and transferUntil when its last handover times out.
 	fitAt, transferUntil time.Duration
-	// aloneAt is the last tick at which every other voter that answered was unfit too.
+	// aloneAt is the last tick at which every other voter that answered was unfit too, or behind.
 	aloneAt time.Duration
+	// awaitHeirUntil is the end of the last stretch in which it held proposals back for a member that was behind.
+	awaitHeirUntil time.Duration
 	// compareAt is the earliest time for the next round of digests, and auditAfter the round that an audit waits for.
 	compareAt time.Duration
 	// recompareAt is when a dispute calls for another.
@@ -97,7 +99,7 @@ func (l *leadership) lead(now time.Duration) {
 	l.promote()
 	if !m.unfit() {
 		l.fitAt = now
-	} else if !slices.ContainsFunc(m.membership.Seats[:], func(s seat) bool { return l.isFitVoter(now, s) }) {
+	} else if !l.hasElectableHeir(now) {
 		l.aloneAt = now
 	}
 	l.leaveIfUnfit(now)
@@ -156,9 +158,13 @@ func (l *leadership) wouldLeadBetter(now time.Duration, a *answer, place int) bo
 		return false
 	case m.unfit():
 		// The first to answer would do, but one that is warm, reaches as far and has room is given time to answer too.
-		isReady := a.Warm && a.Reach >= m.condition.Reach
-		if now-l.fitAt > 2*askIdly {
-			return isReady || a.Reach > 0
+		heir, hasWaited := readiness{a.Warm, a.Reach}, now-l.fitAt > 2*askIdly
+		if a.OnceCurrent != nil && (hasWaited || l.commitWait(now) > heldUp) {
+			heir = *a.OnceCurrent
+		}
+		isReady := heir.Warm && heir.Reach >= m.condition.Reach
+		if hasWaited {
+			return isReady || heir.Reach > 0
 		}
 		return isReady && !l.hasBetterSuccessor(now, place)
 	case a.Reach > m.condition.Reach && now-l.furthestAt > settleTime:

@@ -77,6 +77,9 @@ type answer struct {
 	Pending []membership
 	// Confirmed says that a quorum confirmed the node as leader in Term after it was asked.
 	Confirmed bool
+	// OnceCurrent takes the place of Warm and Reach if the member has not lately been confirmed to be up to date.
+	// That may well be the fault of a slow leader, which must not then conclude that nobody can take over.
+	OnceCurrent *readiness `json:",omitempty"`
 	// Warm says that the member could take over at no cost, and Reach how many regions it could then feed.
 	Warm  bool
 	Reach int
@@ -108,6 +111,12 @@ const (
 const envelopeBytes = 1 + 4 + 8
 
 var errMalformed = errors.New("malformed message")
+
+// readiness is an answer's Warm and Reach.
+type readiness struct {
+	Warm  bool
+	Reach int
+}
 
 // Bulky reports whether the message belongs with entries. Keep others apart from
 // those, or a dense layer will hold up heartbeats.

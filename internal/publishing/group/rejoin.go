@@ -86,6 +86,8 @@ func (g *group) standing(now time.Duration) *answer {
 		a.ID, a.Lost, a.Term, a.Last = m.id, false, m.hard.Term, m.last
 		if !g.leaving && !a.Unfit && m.phase == running && m.confirmations.currentAsOf > 0 && now-m.confirmations.currentAsOf < leaseTime {
 			a.Warm, a.Reach, a.Strangers = m.warm(), g.condition.Reach, g.node.relays.Strangers
+		} else if !g.leaving && !a.Unfit && m.phase == running && m.confirmations.currentAsOf > 0 && !m.farFromApplied() {
+			a.OnceCurrent = &readiness{m.warm(), g.condition.Reach}
 		}
 		a.Digest, a.Uncompared, a.CopiedFrom = g.condition.Digest, m.rowCheck.uncompared() || m.rowCheck.aheadOfLeader(), m.rowCheck.copiedFrom
 		a.Log, a.Leading, a.Working = m.proof.excerpt(), m.leadership != nil, m.working(now)

@@ -137,3 +137,26 @@ func TestAnUnfitLeaderHandsOverWithoutWaitingForItsNextQuestion(t *testing.T) {
 		}
 	})
 }
+
+func TestASickLeaderThatIsHeldUpLetsItsOnlyFitFollowerCatchUp(t *testing.T) {
+	script(t, 3, 1, func(w *world) {
+		first, second, third := w.machines[0], w.machines[1], w.machines[2]
+		w.await(5*time.Second, w.leads(first))
+		second.declare(fitness.Sick)
+		second.entryDelay, third.entryDelay = 600*time.Millisecond, 1200*time.Millisecond
+		w.run(5 * time.Second)
+		first.declare(fitness.Sick)
+		w.await(5*time.Second, func() string {
+			if third.process.node.Terms()[0] == 0 {
+				return "the fit node does not lead"
+			}
+			return ""
+		})
+		if first.sample().Depositions > 0 {
+			w.violate("it took an election")
+		}
+		second.entryDelay, third.entryDelay = 0, 0
+		first.declare(fitness.Healthy)
+		second.declare(fitness.Healthy)
+	})
+}
