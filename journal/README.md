@@ -161,6 +161,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Packed entries](packed-entries.md)
 - [Coding a block once for all regions](shared-blocks.md)
 - [Getting back onto shared blocks](getting-back-onto-shared-blocks.md)
+- [Slack among many senders](slack-among-many-senders.md)
 - [Entries that give way](entries-that-give-way.md)
 - [The client waits 20 ms, unless every host is slow](when-a-host-stalls.md)
 - [An overload of lookups ends when its cause does](overload-ends-with-its-cause.md)
@@ -192,6 +193,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Separate machines](separate-machines.md)
 - [Three million rows a second](three-million-rows.md)
 - [Toward the full rate](the-full-rate.md)
+- [Where the time goes](where-the-time-goes.md)
 - [A scenario of a thousand trainers](a-scenario-of-a-thousand-trainers.md)
 - [A slice that keeps time](a-slice-that-keeps-time.md)
 - [A lab that goes first](a-lab-that-goes-first.md)
