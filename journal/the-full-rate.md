@@ -109,6 +109,29 @@ So the next run is no attempt to skip a step. It is a measurement, and its figur
 **What breaks first at 23 million rows a second, and where does the time go?** One machine carries a twentieth of that rate with three origin nodes. It cannot show what grows with 1,024 trainers times 128 nodes, or what the slowest of 300 machines does to the rest.
 Larkfeed's 3 TB and 2,000 hosts cannot be had. The most that can is 2,048 cores, and by the costs below the rate needs all of them for two regions. So that is also the smallest cluster that answers the question.
 
+## Run 5: 19.4 of 23.2 million
+
+The program was `683bab07`, and the scenario [`twenty-three-million.yaml`](../lab/machine/twenty-three-million.yaml). It had 323 machines with 2,047 cores: 128 origin nodes, 96 relays, 51 plain hosts, and 48 machines for 1,024 trainers. None was left out. It took 477 core-hours, a third of them to start the machines.
+**It failed, but it did not collapse, and no promise was broken** in 233 million rows that were checked. The fullest window was 0.93 of the budget. The lab called the run void too, since two trainer machines fell up to 16 s behind.
+
+The origin acknowledged the whole rate from 10 to 100 s, and fell twice to 16 or 17 million. [Where the time goes](where-the-time-goes.md) has the table and the causes. These were then changed:
+
+| cause | change |
+|---|---|
+| A leader could have only 4 MB on its way to a follower, so a slow follower fell behind for good | [more appends in flight](appends-in-flight.md) |
+| A robbed leader could not hand its group over, stepped down, and was elected again | it holds proposals back until its heir has the log |
+| An import went back to a relay that was still far behind, and its session began again every 0.3 s | see [bug 1041](bugs/1041-starved-relay-holds-its-shard-back.md) |
+| `auto` planned 90% of a link of which 72% could be used | [more slack among many senders](slack-among-many-senders.md) |
+| Every heartbeat made a trainer go through all groups and nodes | it keeps the highest claims |
+| The lab stopped a trainer once 23 of its calls were open | it allows about 68 |
+
+## The fourth question
+
+This too was written before any machine was borrowed for it.
+
+**With those changes, does the same cluster carry the whole rate through its slow machines and the faults, and where does the time go then?** Each cause was reproduced on one machine or in the simulation, but only this size has enough slow machines to show what they do together.
+The workload, the seed, the faults, the limits and the machines' sizes stay. Nodes keep their data on a disk of 32 GB, since those of 8 GB filled; the two that lose power cannot. The lab now writes half of each machine's memory once before the run.
+
 ## What is next
 
 Ten million was not tried, because a step begins only when the one before has passed. `ten-million.yaml` has been given the shape that run 1 suggested, and has not been run in it. `twenty-three-million.yaml` still has the old shape, without 1,024 trainers or 24 shards.
