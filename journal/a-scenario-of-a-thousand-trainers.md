@@ -71,3 +71,6 @@ The lab's bound was not the cause of the dips. They began at 95 and 145 s, when 
 A batch seemed to wait 955 ms for its trainer. That is most likely no work: a judged row waits until its last publish is answered, and then for the next step, and a call is dated by its oldest row. So once publishes take over a second, the calls' latencies are up to a second too long.
 
 A slice also draws its model during `init` now, dials 16 hosts at a time, and opens its trainers during the load.
+
+The changed code was rehearsed with 4 origin nodes, 4 trainers and 40,000 rows a second. On a disk that other work was also using, it failed, with a p99 of 17 s and refused lookups. A second try was stopped after its load, with the cores mostly idle and the machine waiting for that disk 65% of the time.
+With the folders in memory it met every expectation but the rate, with a p99 of 46 ms. The last two had a few more commits than the first.
