@@ -55,7 +55,7 @@ From 45 s on, 48 to 61 nodes were sick or shedding at once, and up to 41 groups 
 | 240 groups came back early, and most went again | Under overload every stand-in had a queue of 150 ms. **This was our own new rule** | The queue must be three times the usual one, and a sixth of the probation must have passed |
 | Half the sheds were of machines 1.4 to 1.9 times as slow, or had no stolen time | | If every heir has a queue or is slow, it takes 2.8 times. A group that is stranded on a far slower machine goes back, even to a slow one |
 
-The model was not measured again after these changes, and they were made without a run on many machines. All but the order of the election have tests.
+The model gives the same figures after these changes (143 and 494 ms), and they were made without a run on many machines. The order of the election and the later step-down have no tests of their own.
 
 **A wrong guess:** that machines with neighbouring numbers share a host, since the worst groups were on such nodes. That is only because a new cluster seats neighbours together.
 `5d9f3a08` seats them a quarter of the ring apart. But the neighbours' stolen time was not correlated (-0.13 to 0.09), and as many groups would have had three robbed members: 21, against 18 or 19. It was removed.
@@ -64,4 +64,5 @@ The model was not measured again after these changes, and they were made without
 
 - **A group with two robbed followers is slow whoever leads it.** In that run such groups committed in 279 ms at the median, against 48. Seats do not move for slowness, and a slow follower does not prefer the groups that need it for a quorum.
 - Each machine's first burst still delays all trainers for a second or two. With 128 machines that alone is over 1% of the time, so the model misses 250 ms there.
+- `sick-origin` was not played after these changes. Four of its faults were tried at once on four cores, which overloaded them and shows nothing.
 - A node that sheds two groups within a second may give both to one heir, whose report is that old.
