@@ -7,7 +7,6 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
-	"github.com/larkfeed/freshet/internal/machine/background"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
@@ -91,8 +90,6 @@ type dispatcher struct {
 	*workers
 	ctx        context.Context // ends with the connection
 	allowances []allowance
-	// core is what the reader has taken for the present frame.
-	core background.Core
 	// imports is nil unless the present frame brings rows from another site.
 	imports *importCores
 }
@@ -109,7 +106,9 @@ func (d *dispatcher) Dispatch(id partition.CopyID, handle func(*coding.Decoder))
 
 // DispatchRequest implements [replica.Dispatcher].
 func (d *dispatcher) DispatchRequest(id partition.CopyID, mayDrop bool, handle func(*coding.Decoder)) {
-	d.core.Release() // other connections must not wait for it through a rest
+	// Other connections must not wait for a core through a rest.
+	d.core.Release()
+	d.pacer = nil
 	d.workers.Dispatch(id, func(decoder *coding.Decoder) {
 		d.allowances[id.Partition].spend(d.ctx, mayDrop, func() { handle(decoder) })
 	})
