@@ -57,7 +57,7 @@ A full link now costs every row a thousandth of the target. Two runs then gave 1
 
 ## What is not training
 
-Rows marked `bulk` are never counted. For loads that nobody marks, [the history](../internal/publishing/precision/history.go) has three rules.
+Rows marked `bulk` are never counted. For loads that nobody marks, [the history](../internal/publishing/precision/recent_writes.go) has three rules.
 Nothing counts until some row is rewritten a second time. A period with three times the bytes of any before it is left out, for up to a fifth of the target.
 New rows count up to twice their median number. They cannot be ignored altogether: in the recommender they are most of the early load.
 A silence stops the history, unless another was about as long, in which case the trainer publishes in bursts.

@@ -47,8 +47,8 @@ type account struct {
 	gains         []gain  // at least those of the last Window
 	inFlight      float64 // wire bytes that were given a turn and are not known to have arrived
 
-	history [steps]entry // a ring, indexed by step
-	balance float64      // earned less spent, over all of history
+	past    [steps]entry // a ring, indexed by step
+	balance float64      // earned less spent, over all the steps
 	atRisk  float64      // bytes that may still reach the wire without another turn
 	pace    float64      // bytes that may be committed now; negative after a turn
 
@@ -60,7 +60,7 @@ type account struct {
 
 type entry struct{ earned, spent float64 }
 
-func (a *account) entry(step int64) *entry { return &a.history[(step%steps+steps)%steps] }
+func (a *account) entry(step int64) *entry { return &a.past[(step%steps+steps)%steps] }
 
 func (a *account) step() int64 { return int64(a.now / Step) }
 
@@ -99,7 +99,7 @@ func (a *account) advance(now time.Duration) {
 // recount adds the balance up afresh. Beside one huge charge, rounding swallows the small sums, which would then be missing for good.
 func (a *account) recount() {
 	a.balance = 0
-	for _, step := range a.history {
+	for _, step := range a.past {
 		a.balance += step.earned - step.spent
 	}
 }
@@ -116,11 +116,11 @@ func (a *account) setRate(rate, own float64) {
 	if rate >= a.rate {
 		return
 	}
-	// The part given up takes its history with it, as if its holder had crashed.
+	// The part given up takes its past steps with it, as if its holder had crashed.
 	kept := rate / a.rate
-	for i := range a.history {
-		a.history[i].earned *= kept
-		a.history[i].spent *= kept
+	for i := range a.past {
+		a.past[i].earned *= kept
+		a.past[i].spent *= kept
 	}
 	a.balance *= kept
 	a.pace *= kept

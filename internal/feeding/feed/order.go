@@ -147,7 +147,7 @@ func (o *order) choose(now time.Duration, pace Pace, scratch *Scratch) []chosenR
 	return scratch.chosen
 }
 
-func (o *order) wantsHistory() bool {
+func (o *order) wantsReadRates() bool {
 	listener, listens := o.queue.(priority.Listener)
 	return listens && !listener.Heard()
 }

@@ -121,7 +121,7 @@ func (c *relayCopy) recallLookups(now time.Duration) {
 	if in == nil || now < c.nextRecall || isStrained(now, in.Peer) {
 		return
 	}
-	reports := in.Receiver.History(now, c.PrefixBits)
+	reports := in.Receiver.ReadRates(now, c.PrefixBits)
 	in.PostReads(reports)
 	c.nextRecall = now + timeToSend(reports, reportRate(in.Peer)*recallShare)
 }

@@ -17,7 +17,7 @@ var (
 	countOfLevel = [levels]float32{0.7, 1.7, 2.7, 3.7, 5.2, 7.7, 11, 17, 30}
 )
 
-// level sorts a row by its events in all the history that its meter has.
+// level sorts a row by its events in all the time that its meter covers.
 func level(count float32) cohortID {
 	if count+0.5 >= float32(len(levelOfCount)) {
 		return busy

@@ -12,13 +12,13 @@ type rates struct{ writes, reads float32 }
 // assume a skew, or that reads follow writes, or that often-trained rows move
 // less. It finds out, as in Robbins's empirical Bayes.
 type forecast struct {
-	writes  *meter // the partition's
-	History        // this receiver's
+	writes    *meter // the partition's
+	ReadRates        // this receiver's
 
 	cohorts [levels * levels * stepClasses]cohort
 	rolls   [levels * levels * stepClasses]roll
 	updated tick
-	// informed: read rates are in use. Until then, and while a history is coming in, write rates stand in.
+	// informed: read rates are in use. Until then, and while read rates are coming in, write rates stand in.
 	informed   bool
 	recallEnds tick
 }
@@ -27,7 +27,7 @@ const (
 	updateEvery = ticksInTarget / 40
 	// cohortMemory is how many targets it takes for a cohort's past to fade.
 	cohortMemory = 1.5
-	// recallPause is the silence after which a history is taken to be complete.
+	// recallPause is the silence after which the read rates are taken to be complete.
 	recallPause = ticksInTarget / 100
 )
 
@@ -76,7 +76,7 @@ func (f *forecast) admit(now tick, row *waiting, item *Item) {
 func (f *forecast) rates(now tick, row *waiting) rates {
 	listened := f.listened(now)
 	r := rates{writes: f.writes.rate(now, row.writes), reads: f.reads.rate(listened, row.reads)}
-	writeLevel, readLevel := level(r.writes*f.writes.history(now)), level(r.reads*f.reads.history(listened))
+	writeLevel, readLevel := level(r.writes*f.writes.coverage(now)), level(r.reads*f.reads.coverage(listened))
 	f.enrol(now, row, (writeLevel*levels+readLevel)*stepClasses+cohortID(row.step))
 	if writeLevel != busy {
 		r.writes = f.rolls[row.cohort].learned.writes
@@ -122,9 +122,9 @@ func (f *forecast) update(now tick) (keep float64, updated bool) {
 	keep = 1 / (1 + float64(min(now-f.updated, ticksInTarget).targets())/cohortMemory)
 	f.updated = now
 	listening := f.informed && now-f.lastRead < silence
-	writeHistory, readHistory := f.writes.history(now), f.reads.history(f.listened(now))
+	writeCoverage, readCoverage := f.writes.coverage(now), f.reads.coverage(f.listened(now))
 	for id := range levels * levels {
-		plain := rates{writes: countOfLevel[id/levels] / writeHistory, reads: countOfLevel[id%levels] / readHistory}
+		plain := rates{writes: countOfLevel[id/levels] / writeCoverage, reads: countOfLevel[id%levels] / readCoverage}
 		family(f.cohorts[id*stepClasses:][:stepClasses]).update(f.rolls[id*stepClasses:], now, keep, listening, plain)
 	}
 	return keep, true

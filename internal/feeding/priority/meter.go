@@ -9,7 +9,7 @@ import (
 // meter measures how often something happens to each row, in 4 bytes a row.
 //
 // A row's window reaches back over its last few events. That is 5 targets for a
-// cold row, which needs a long history, and a tenth of a target for a
+// cold row, which needs a long window, and a tenth of a target for a
 // hot one, so a row that heats up or cools down is soon seen to.
 type meter struct {
 	tables  []paged.Array[window]
@@ -118,7 +118,7 @@ func (m *meter) rate(now tick, w window) float32 {
 	return events / max(span, shortestWindow/4).targets()
 }
 
-// history returns how many targets the window of a cold row covers.
-func (m *meter) history(now tick) float32 {
+// coverage returns how many targets the window of a cold row covers.
+func (m *meter) coverage(now tick) float32 {
 	return min(max(now-m.start, shortestWindow/4), longestWindow).targets()
 }

@@ -125,7 +125,7 @@ func TestImportanceOutranksDistance(t *testing.T) {
 	}
 }
 
-// A queue that is told the receiver's history must do about as well as one that has heard every report.
+// A queue that is told the receiver's known must do about as well as one that has heard every report.
 func TestARecalledHistoryIsNearlyAsGoodAsOneHeard(t *testing.T) {
 	t.Parallel()
 	after := func(takeover, recall bool) float64 {
@@ -133,8 +133,8 @@ func TestARecalledHistoryIsNearlyAsGoodAsOneHeard(t *testing.T) {
 		for trial.second < 1800 {
 			trial.advance(true, false)
 		}
-		history := trial.queue.(*scheduler).forecast.History
-		history.planner = trial.planner
+		known := trial.queue.(*scheduler).forecast.ReadRates
+		known.planner = trial.planner
 		if takeover {
 			trial.queue = trial.planner.NewQueue(Priority)
 		}
@@ -144,8 +144,8 @@ func TestARecalledHistoryIsNearlyAsGoodAsOneHeard(t *testing.T) {
 				ticket = Ticket(slot)
 				trial.put(slot)
 			}
-			if span := history.Span(trial.now()); recall && history.Rate(trial.now(), ref) > 0 {
-				trial.queue.(Listener).Recall(trial.now(), ref, ticket, span*history.Rate(trial.now(), ref), span)
+			if span := known.Span(trial.now()); recall && known.Rate(trial.now(), ref) > 0 {
+				trial.queue.(Listener).Recall(trial.now(), ref, ticket, span*known.Rate(trial.now(), ref), span)
 			}
 		}
 		for trial.second < 3000 {

@@ -14,7 +14,7 @@ func (p *Planner) WriteRate(now time.Duration, ref Ref) float64 {
 
 // Shares returns the shares of the receiver's lookups that go to a row and to its table,
 // as of its last report. It reports false if there have been none.
-func (h *History) Shares(ref Ref) (ofRow, ofTable float64, known bool) {
+func (h *ReadRates) Shares(ref Ref) (ofRow, ofTable float64, known bool) {
 	if !h.heard() {
 		return 0, 0, false
 	}
@@ -44,11 +44,11 @@ func (t total) at(now tick) float64 {
 }
 
 // totalSpan returns how many targets' worth of lookups a total holds.
-func (h *History) totalSpan(listened tick) float64 {
-	return totalMemory * -math.Expm1(-float64(h.reads.history(listened))/totalMemory)
+func (h *ReadRates) totalSpan(listened tick) float64 {
+	return totalMemory * -math.Expm1(-float64(h.reads.coverage(listened))/totalMemory)
 }
 
-func (h *History) addToTotal(listened tick, table uint32, count float64) {
+func (h *ReadRates) addToTotal(listened tick, table uint32, count float64) {
 	for int(table) >= len(h.totals) {
 		h.totals = append(h.totals, total{asOf: listened})
 	}

@@ -39,7 +39,7 @@ func (in *Inbound) PostReads(reports []*wire.Reads) {
 // for each row that the copy holds, unless the report is a history of older lookups.
 func (out *Outbound) CountReads(now time.Duration, report *wire.Reads, counted func(key row.Key, count float32)) {
 	if report.Span != 0 {
-		out.Sender.HandleHistory(now, report)
+		out.Sender.HandleReadRates(now, report)
 		return
 	}
 	table := row.Table(report.Table)

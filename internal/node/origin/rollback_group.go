@@ -39,7 +39,7 @@ func (s *rollbackService) RollBackGroup(ctx context.Context, request *freshetv1.
 	response := &freshetv1.RollBackGroupResponse{}
 	switch request.Step {
 	case freshetv1.RollBackGroupRequest_STEP_CHECK, freshetv1.RollBackGroupRequest_STEP_COUNT:
-		err = s.examineHistory(ctx, view, request, response)
+		err = s.examineUndoLog(ctx, view, request, response)
 	case freshetv1.RollBackGroupRequest_STEP_STOP:
 		err = s.stopWriters(ctx, request)
 	case freshetv1.RollBackGroupRequest_STEP_RESUME:
@@ -66,7 +66,7 @@ func (s *rollbackService) stopWriters(ctx context.Context, request *freshetv1.Ro
 	return err
 }
 
-func (s *rollbackService) examineHistory(ctx context.Context, view ledger.View, request *freshetv1.RollBackGroupRequest, response *freshetv1.RollBackGroupResponse) error {
+func (s *rollbackService) examineUndoLog(ctx context.Context, view ledger.View, request *freshetv1.RollBackGroupRequest, response *freshetv1.RollBackGroupResponse) error {
 	o, number := s.origin, int(request.Group)
 	if err := o.time.checkRestorePoint(request.To.AsTime()); err != nil {
 		return err

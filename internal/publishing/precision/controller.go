@@ -75,8 +75,8 @@ const (
 
 // Controller chooses grids. It is not safe for concurrent use.
 type Controller struct {
-	shape   partition.Shape
-	history history
+	shape  partition.Shape
+	writes recentWrites
 	// wantedFiner counts the decisions in a row that found more bytes to be worth spending.
 	wantedFiner int
 	lastSearch  search
@@ -86,12 +86,12 @@ type Controller struct {
 
 // NewController returns the controller of a cluster with the given staleness target.
 func NewController(shape partition.Shape, target time.Duration) *Controller {
-	return &Controller{shape: shape, history: history{target: target}}
+	return &Controller{shape: shape, writes: recentWrites{target: target}}
 }
 
 // PeriodLength returns how often to call Observe, and then Decide.
 func (c *Controller) PeriodLength() time.Duration {
-	return cmp.Or(c.period, max(c.history.target/tradeoff.ArrivalsPerTarget, shortestPeriod))
+	return cmp.Or(c.period, max(c.writes.target/tradeoff.ArrivalsPerTarget, shortestPeriod))
 }
 
 // SetPeriodLength is for a controller that shares its periods with another. Zero stands for the usual length.
@@ -108,11 +108,11 @@ func (c *Controller) Observe(length time.Duration, period Period, tables []Table
 	for _, table := range tables {
 		if tally, found := period.Tables[table.Table]; found {
 			perPartition := scale * float64(tally.Writes) / length.Seconds() / float64(c.shape.Partitions)
-			blockRows := int(math.Ceil(perPartition * briefWait * c.history.target.Seconds()))
+			blockRows := int(math.Ceil(perPartition * briefWait * c.writes.target.Seconds()))
 			measured[table.Table] = measure(table.Record, tally, scale, blockRows)
 		}
 	}
-	c.history.add(length, measured)
+	c.writes.add(length, measured)
 }
 
 // Decision is the controller's answer.
@@ -135,7 +135,7 @@ func (c *Controller) Decide(settings Settings, tables []Table) Decision {
 			present[i] = grid.Grid{}
 		}
 	}
-	recent := c.history.recent()
+	recent := c.writes.recent()
 	if len(recent) == 0 || settings.Raw || settings.BitsPerSecond <= 0 {
 		return Decision{Grids: present}
 	}
@@ -215,7 +215,7 @@ func (c *Controller) link(settings Settings, recent []stretch) tradeoff.Link {
 		BytesPerSecond:       payload * settings.BitsPerSecond / 8,
 		KeepUpBytesPerSecond: keepUpBytes * float64(c.shape.Partitions),
 		Senders:              settings.Senders,
-		Target:               c.history.target,
+		Target:               c.writes.target,
 		WaitingWeight:        settings.WaitingWeight,
 	}
 	for _, s := range recent {
@@ -239,7 +239,7 @@ func (c *Controller) describe(recent []stretch, tables []Table) []tradeoff.Table
 	}
 	demands := make([]demand, len(tables))
 	for i, table := range tables {
-		demands[i] = sumUp(recent, table.Table, c.history.creationLimit(table.Table))
+		demands[i] = sumUp(recent, table.Table, c.writes.creationLimit(table.Table))
 		allWrites += (demands[i].rewrites + demands[i].creations) / seconds
 	}
 	// Only the ratios of the tables' weights matter.

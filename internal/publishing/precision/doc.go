@@ -4,7 +4,7 @@
 //
 //   - a [Sampler] counts all writes, and keeps a few with the values that they replace;
 //   - measure.go turns those into how far rows move, and what the real coder spends on them;
-//   - history.go keeps the recent past, and tells training from pauses and first loads;
+//   - recent_writes.go keeps the recent past, and tells training from pauses and first loads;
 //   - a [Survey] looks at stored rows, for their size.
 //
 // On the node that leads group 0, the [Controller] hands all that to package tradeoff with the

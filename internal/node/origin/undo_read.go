@@ -82,9 +82,9 @@ func (s *rollbackService) readPage(ctx context.Context, request *freshetv1.ReadH
 // ownSource reads this node's log of a group. A pin with no ID is none.
 func (s *rollbackService) ownSource(number int, pin undo.Pin) undo.Source {
 	if pin.ID != 0 {
-		return s.origin.history.Pinned(number, pin)
+		return s.origin.undoLog.Pinned(number, pin)
 	}
-	return s.origin.history.Log(number).Read
+	return s.origin.undoLog.Log(number).Read
 }
 
 // source reads a group's history from whichever nodes have it, and pins it there. It fails with FailedPrecondition only if all nodes have answered.

@@ -17,42 +17,42 @@ import (
 )
 
 const (
-	maintainHistoryEvery = 100 * time.Millisecond
+	maintainUndoLogEvery = 100 * time.Millisecond
 	// History leaves free on the disk twice the node's rows, for the Raft log and the checkpoints, and spareDiskBytes more.
 	spareDiskBytes   = 4 * checkpointBytes
 	releasePinsEvery = time.Second
 )
 
-// openHistory makes room on the disk, so it must come before the groups are opened.
-func (o *origin) openHistory(folder disk.FS) (err error) {
-	o.history, err = undo.Open(folder, o.shape.Groups)
+// openUndoLog makes room on the disk, so it must come before the groups are opened.
+func (o *origin) openUndoLog(folder disk.FS) (err error) {
+	o.undoLog, err = undo.Open(folder, o.shape.Groups)
 	if err != nil {
 		return err
 	}
-	o.trimHistory(spareDiskBytes)
+	o.trimUndoLog(spareDiskBytes)
 	for number, l := range o.ledgers {
-		l.SetUndoLog(o.history.Log(number))
+		l.SetUndoLog(o.undoLog.Log(number))
 	}
 	return nil
 }
 
-// maintainHistory writes the undo logs and trims them, until ctx ends.
-func (o *origin) maintainHistory(ctx context.Context) {
+// maintainUndoLog writes the undo logs and trims them, until ctx ends.
+func (o *origin) maintainUndoLog(ctx context.Context) {
 	var held int64
 	var measuredAt time.Duration
-	for now := range clock.Ticks(ctx, maintainHistoryEvery) {
+	for now := range clock.Ticks(ctx, maintainUndoLogEvery) {
 		if now-measuredAt >= time.Second {
 			held = o.bytesHeld()
 			measuredAt = now
 		}
-		o.trimHistory(2*held + spareDiskBytes)
+		o.trimUndoLog(2*held + spareDiskBytes)
 	}
 }
 
-func (o *origin) trimHistory(reserve int64) {
+func (o *origin) trimUndoLog(reserve int64) {
 	length := o.watcher.Current().Origin.History
-	o.history.SetLength(length)
-	o.history.Maintain(o.time.earliest(length), reserve)
+	o.undoLog.SetLength(length)
+	o.undoLog.Maintain(o.time.earliest(length), reserve)
 }
 
 func (o *origin) bytesHeld() (bytes int64) {
@@ -65,15 +65,15 @@ func (o *origin) bytesHeld() (bytes int64) {
 
 func (o *origin) historyGauge() prometheus.Collector {
 	options := prometheus.GaugeOpts{Name: "freshet_history_bytes", Help: "Disk taken by the rows that this origin node keeps for rollbacks."}
-	return prometheus.NewGaugeFunc(options, func() float64 { return float64(o.history.Bytes()) })
+	return prometheus.NewGaugeFunc(options, func() float64 { return float64(o.undoLog.Bytes()) })
 }
 
 // releasePins unpins the history of each rollback that has ended, until ctx ends. A node that gets no answer keeps its pins.
 func (s *rollbackService) releasePins(ctx context.Context) {
 	for range clock.Ticks(ctx, releasePinsEvery) {
-		for _, pin := range s.origin.history.Pins() {
+		for _, pin := range s.origin.undoLog.Pins() {
 			if s.hasEnded(ctx, pin) {
-				s.origin.history.Unpin(pin)
+				s.origin.undoLog.Unpin(pin)
 				s.pages.forget(pin)
 			}
 		}

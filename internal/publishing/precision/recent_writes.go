@@ -33,8 +33,8 @@ func (s stretch) bytes() (sum float64) {
 	return sum
 }
 
-// history is the recent past. It stands still while no trainer is at work, so a pause does not move the grids.
-type history struct {
+// recentWrites is the recent past. It stands still while no trainer is at work, so a pause does not move the grids.
+type recentWrites struct {
 	target time.Duration
 	// training begins when some row is rewritten for the second time. A first load,
 	// or one pass over all rows, never gets that far.
@@ -45,11 +45,11 @@ type history struct {
 	silence time.Duration
 }
 
-func (h *history) targets(count float64) time.Duration {
+func (h *recentWrites) targets(count float64) time.Duration {
 	return time.Duration(count * float64(h.target))
 }
 
-func (h *history) add(length time.Duration, tables map[row.Table]traffic) {
+func (h *recentWrites) add(length time.Duration, tables map[row.Table]traffic) {
 	if len(tables) == 0 {
 		h.silence = min(h.silence+length, h.target)
 		return
@@ -75,7 +75,7 @@ func showsTraining(tables map[row.Table]traffic) bool {
 	return false
 }
 
-func (h *history) isSurge(next stretch) bool {
+func (h *recentWrites) isSurge(next stretch) bool {
 	var age time.Duration
 	var peak float64
 	for _, earlier := range slices.Backward(h.stretches) {
@@ -91,7 +91,7 @@ func (h *history) isSurge(next stretch) bool {
 }
 
 // forget drops what is older than memory, and the samples of what no window can reach.
-func (h *history) forget() {
+func (h *recentWrites) forget() {
 	var age time.Duration
 	for i, s := range slices.Backward(h.stretches) {
 		age += s.length
@@ -112,7 +112,7 @@ func (h *history) forget() {
 //
 // A trainer may publish in bursts. So a silence is part of its rhythm if another was about as long,
 // and only otherwise a pause. The window then covers several of those silences.
-func (h *history) recent() []stretch {
+func (h *recentWrites) recent() []stretch {
 	rhythm := h.longestUsualSilence()
 	const silencesInWindow = 4
 	wanted := max(h.targets(window), silencesInWindow*rhythm)
@@ -136,7 +136,7 @@ func (h *history) recent() []stretch {
 	return recent
 }
 
-func (h *history) longestUsualSilence() time.Duration {
+func (h *recentWrites) longestUsualSilence() time.Duration {
 	var silences []time.Duration
 	for _, s := range h.stretches {
 		silences = append(silences, s.silence)
@@ -154,7 +154,7 @@ func (h *history) longestUsualSilence() time.Duration {
 }
 
 // creationLimit returns how many of a table's new rows count in one stretch.
-func (h *history) creationLimit(table row.Table) float64 {
+func (h *recentWrites) creationLimit(table row.Table) float64 {
 	var counts []float64
 	for _, s := range h.stretches {
 		counts = append(counts, s.tables[table].creations)
