@@ -209,7 +209,7 @@ func TestARelayThatRestartsAloneWithItsClockAheadIsNotTakenToShowAFreeze(t *test
 	w.wipe("east-relay-0")
 	host := w.named("east-host-0")
 	w.run(3*bound, func() { w.expectReady(host) })
-	if lost := host.replica.Freezes().Epoch(w.clock(host)).LostFor(freeze.Host); lost > 0 {
+	if lost := host.replica.Freezes().Generation(w.clock(host)).LostFor(freeze.Host); lost > 0 {
 		w.fatalf("%s was never frozen, and counts %v as lost", host.Name, lost)
 	}
 }

@@ -94,7 +94,7 @@ func (w *world) freezeDuring(nodes []*node, meanwhile func()) {
 
 // unawareOfFreeze reports whether a node has been frozen, and no sender's clock has shown it yet.
 func (w *world) unawareOfFreeze(n *node) bool {
-	return n.thawed && n.replica.Freezes().Epoch(w.clock(n)).LostFor(freeze.Host) == 0
+	return n.thawed && n.replica.Freezes().Generation(w.clock(n)).LostFor(freeze.Host) == 0
 }
 
 func (w *world) cutOffEast(length time.Duration) {
@@ -173,7 +173,7 @@ func TestOnlyTheRelayThatWasFrozenCountsTheTimeAsLost(t *testing.T) {
 		w.freeze(4*bound, []*node{w.named("east-relay-0")}, func() {})
 		w.run(2 * bound)
 		for _, n := range w.withRole(replica.Relay, replica.Host) {
-			lost := n.replica.Freezes().Epoch(w.clock(n)).LostFor(freeze.Host)
+			lost := n.replica.Freezes().Generation(w.clock(n)).LostFor(freeze.Host)
 			if (lost > 0) != (n.Name == "east-relay-0") {
 				w.fatalf("%s counts %v as lost", n.Name, lost)
 			}

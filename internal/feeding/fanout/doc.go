@@ -30,8 +30,8 @@
 // A copy has a block if it remembers one of the block's names, and an index proves nothing.
 // A host that holds a position of a lost future finds it in no log, and compares, unless it also holds an earlier one.
 //
-// A log begins a new [Epoch] when its copy starts or subscribes. A copy keeps the highest index of each
-// epoch, so after a rollback that is what lets a host take the new positions beside the lost ones.
+// A log begins a new [Branch] when its copy starts or subscribes. A copy keeps the highest index of each
+// branch, so after a rollback that is what lets a host take the new positions beside the lost ones.
 //
 // # What a position does not say
 //

@@ -7,12 +7,12 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// Epoch names a stretch of one relay's log. It is a hash, which no other stretch has.
-type Epoch uint64
+// Branch names a stretch of one relay's log. It is a hash, which no other stretch has.
+type Branch uint64
 
 // Position names the rows that a relay had at one moment.
 type Position struct {
-	Epoch Epoch
+	Branch Branch
 	// Index only says which of two positions is worth keeping. A higher one may be of another future, and lack rows that a lower one has.
 	Index uint32
 	// Sum is a hash of all changes that led to the position.
@@ -26,23 +26,23 @@ type Digest uint32
 func (p Position) after(change Digest) Position {
 	var chained [8]byte
 	binary.LittleEndian.PutUint64(chained[:], uint64(p.Sum)<<32|uint64(change))
-	return Position{p.Epoch, p.Index + 1, uint32(xxh3.Hash(chained[:]))}
+	return Position{p.Branch, p.Index + 1, uint32(xxh3.Hash(chained[:]))}
 }
 
-// Held is a few positions, at most one of each epoch, with the one last heard of first. The zero value is none.
+// Held is a few positions, at most one of each branch, with the one last heard of first. The zero value is none.
 //
 // It is never changed, and is sent as it is. It ends in a checksum, and one that fails that has no positions.
 // So a bit that flips in it, anywhere on its way, costs a comparison and cannot leave a hole.
 type Held []byte
 
 const (
-	// mostHeld leaves room for two epochs of each of four relays, as while a pair is replaced.
+	// mostHeld leaves room for two branches of each of four relays, as while a pair is replaced.
 	mostHeld      = 8
 	positionBytes = 16
 	sumBytes      = 8
 )
 
-// HeldOf returns some positions as a Held. Of two in one epoch it keeps the later, in the place of the first.
+// HeldOf returns some positions as a Held. Of two in one branch it keeps the later, in the place of the first.
 func HeldOf(positions ...Position) Held {
 	var b builder
 	for _, p := range positions {
@@ -62,10 +62,10 @@ func (h Held) All() iter.Seq[Position] {
 	}
 }
 
-// in returns the position of an epoch, if there is one.
-func (h Held) in(epoch Epoch) (Position, bool) {
+// in returns the position of a branch, if there is one.
+func (h Held) in(branch Branch) (Position, bool) {
 	for p := range h.All() {
-		if p.Epoch == epoch {
+		if p.Branch == branch {
 			return p, true
 		}
 	}
@@ -74,7 +74,7 @@ func (h Held) in(epoch Epoch) (Position, bool) {
 
 // has reports whether this very position is among them.
 func (h Held) has(wanted Position) bool {
-	p, found := h.in(wanted.Epoch)
+	p, found := h.in(wanted.Branch)
 	return found && p == wanted
 }
 
@@ -96,7 +96,7 @@ func (h Held) hasAll(others Held) bool {
 	return true
 }
 
-// With returns what a copy holds once it also holds news. If there are too many epochs, those longest unheard of are forgotten.
+// With returns what a copy holds once it also holds news. If there are too many branches, those longest unheard of are forgotten.
 func (h Held) With(news Held) Held {
 	if len(news) == 0 {
 		return h
@@ -120,7 +120,7 @@ func (h Held) checked() []byte {
 }
 
 func positionAt(encoded []byte) Position {
-	return Position{Epoch(binary.LittleEndian.Uint64(encoded)), binary.LittleEndian.Uint32(encoded[8:]), binary.LittleEndian.Uint32(encoded[12:])}
+	return Position{Branch(binary.LittleEndian.Uint64(encoded)), binary.LittleEndian.Uint32(encoded[8:]), binary.LittleEndian.Uint32(encoded[12:])}
 }
 
 // builder gathers the positions of a new Held.
@@ -131,7 +131,7 @@ type builder struct {
 
 func (b *builder) add(p Position) {
 	for i := range b.count {
-		if known := &b.positions[i]; known.Epoch == p.Epoch {
+		if known := &b.positions[i]; known.Branch == p.Branch {
 			if p.Index > known.Index {
 				*known = p
 			}
@@ -150,7 +150,7 @@ func (b *builder) held() Held {
 	}
 	encoded := make([]byte, 0, b.count*positionBytes+sumBytes)
 	for _, p := range b.positions[:b.count] {
-		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(p.Epoch))
+		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(p.Branch))
 		encoded = binary.LittleEndian.AppendUint32(encoded, p.Index)
 		encoded = binary.LittleEndian.AppendUint32(encoded, p.Sum)
 	}

@@ -26,13 +26,13 @@ func TestPositionsWithAFlippedBitCoverNothing(t *testing.T) {
 
 func TestTheEpochLongestUnheardOfIsForgotten(t *testing.T) {
 	var held Held
-	for epoch := range Epoch(3 * mostHeld) {
-		held = held.With(HeldOf(Position{100, 1, 9})).With(HeldOf(Position{epoch, 1, 9}))
+	for branch := range Branch(3 * mostHeld) {
+		held = held.With(HeldOf(Position{100, 1, 9})).With(HeldOf(Position{branch, 1, 9}))
 	}
 	if count := len(slices.Collect(held.All())); count != mostHeld {
 		t.Errorf("%d positions are kept", count)
 	}
 	if !held.hasAny(HeldOf(Position{100, 1, 9})) || held.hasAny(HeldOf(Position{0, 1, 9})) {
-		t.Error("the wrong epoch was forgotten")
+		t.Error("the wrong branch was forgotten")
 	}
 }

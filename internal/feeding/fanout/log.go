@@ -22,11 +22,11 @@ type Log[B any] struct {
 	// appended adds up all entries that there have been.
 	appended Size
 
-	// epoch is that of the next position, and last is the copy's present one. sum is last's, even if that is damaged.
-	epoch Epoch
-	last  Held
-	sum   uint32
-	// held is the latest position of each epoch that the copy holds, and trails has the earlier ones too.
+	// branch is that of the next position, and last is the copy's present one. sum is last's, even if that is damaged.
+	branch Branch
+	last   Held
+	sum    uint32
+	// held is the latest position of each branch that the copy holds, and trails has the earlier ones too.
 	held   Held
 	trails trails
 }
@@ -72,21 +72,21 @@ type Entry[B any] struct {
 // entryMemory is about what an entry takes beside its block.
 const entryMemory = 512
 
-// Branch begins a new epoch. No other call, in any life of any node, may be given the same seed.
+// Branch begins a new [Branch]. No other call, in any life of any node, may be given the same seed.
 func (l *Log[B]) Branch(seed uint64) {
-	l.epoch = nextEpoch(l.epoch, seed)
+	l.branch = nextBranch(l.branch, seed)
 	if l.last == nil {
 		l.step(0)
 	}
 }
 
-func nextEpoch(previous Epoch, seed uint64) Epoch {
-	return Epoch(xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, uint64(previous)), seed))
+func nextBranch(previous Branch, seed uint64) Branch {
+	return Branch(xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, uint64(previous)), seed))
 }
 
-// step moves the copy's own position by a change, if it has an epoch.
+// step moves the copy's own position by a change, if it has a branch.
 func (l *Log[B]) step(change Digest) Position {
-	if l.epoch == 0 {
+	if l.branch == 0 {
 		return Position{}
 	}
 	next := Position{Sum: l.sum}.after(change)
@@ -95,9 +95,9 @@ func (l *Log[B]) step(change Digest) Position {
 		next.Index = last.Index + 1
 	}
 	if next.Index == 0 {
-		l.epoch = nextEpoch(l.epoch, 0) // the indexes have run out, or the last was damaged, and they must rise within an epoch
+		l.branch = nextBranch(l.branch, 0) // the indexes have run out, or the last was damaged, and they must rise within a branch
 	}
-	next.Epoch = l.epoch
+	next.Branch = l.branch
 	l.last, l.sum = HeldOf(next), next.Sum
 	l.Hold(l.last)
 	return next
@@ -110,7 +110,7 @@ func (l *Log[B]) Held() Held { return l.held.With(l.last) }
 func (l *Log[B]) Has(names Held) bool {
 	for name := range names.All() {
 		// The index is compared too, so that the trail's one chance of a mistake matters only after a rollback.
-		if latest, found := l.held.in(name.Epoch); found && latest.Index >= name.Index && l.trails.has(name) {
+		if latest, found := l.held.in(name.Branch); found && latest.Index >= name.Index && l.trails.has(name) {
 			return true
 		}
 	}
@@ -137,7 +137,7 @@ func (l *Log[B]) Disown() { l.held = l.last }
 func (l *Log[B]) Append(entry Entry[B], size Size) {
 	entry.resumesFrom, entry.earlier = l.last, l.appended
 	var names builder
-	if size.Rows > 0 && l.epoch != 0 {
+	if size.Rows > 0 && l.branch != 0 {
 		names.add(l.step(entry.Digest))
 	}
 	for name := range entry.Names.All() {
@@ -163,7 +163,7 @@ func (l *Log[B]) Gap(gained Digest) {
 // Lose notes that the copy has lost rows, and so holds no position that it did. It has none of its own until Branch. There may be no cursors.
 func (l *Log[B]) Lose() {
 	l.TrimTo(l.End())
-	l.epoch, l.last, l.held, l.trails = 0, nil, nil, nil
+	l.branch, l.last, l.held, l.trails = 0, nil, nil, nil
 }
 
 // First is the number of the oldest entry, and End the number that the next will have.

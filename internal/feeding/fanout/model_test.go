@@ -23,7 +23,7 @@ const (
 	noBug               bug = ""
 	noGap               bug = "rows that are in no block leave no gap"
 	blindNames          bug = "a name does not depend on the rows that led to it"
-	keepsEpoch          bug = "a restarted relay has the epoch of its last life"
+	keepsBranch         bug = "a restarted relay has the branch of its last life"
 	keepsLostPositions  bug = "a copy that loses rows keeps its positions"
 	holdsWhileLacking   bug = "a receiver is given positions while it lacks other rows"
 	holdsAfterFailure   bug = "a receiver takes positions from a run that has failed"
@@ -102,7 +102,7 @@ func (r *region) branch(n *node) {
 	}
 	r.seeds++
 	seed := r.seeds
-	if r.bug == keepsEpoch && n.log.last == nil {
+	if r.bug == keepsBranch && n.log.last == nil {
 		seed = uint64(slices.Index(r.nodes, n))
 	}
 	n.log.Branch(seed)
@@ -354,14 +354,14 @@ func (n *node) snapshot() *node {
 	copied := *n
 	copied.rows, copied.log.entries = maps.Clone(n.rows), slices.Clone(n.log.entries)
 	copied.log.trails = trails{}
-	for epoch, t := range n.log.trails {
-		copied.log.trails[epoch] = &trail{t.first, slices.Clone(t.sums)}
+	for branch, t := range n.log.trails {
+		copied.log.trails[branch] = &trail{t.first, slices.Clone(t.sums)}
 	}
 	return &copied
 }
 
 // rollBack puts a node's memory back, which it does not notice. Until it next subscribes it goes on in the old
-// epoch, with whatever rows reach it: frames that were waiting in it, or those of a sender that was rolled back with it.
+// branch, with whatever rows reach it: frames that were waiting in it, or those of a sender that was rolled back with it.
 func (r *region) rollBack(n *node, to *node) {
 	r.isolate(n)
 	*n = *to.snapshot()

@@ -155,7 +155,7 @@ func TestNoResumptionLeavesAHole(t *testing.T) {
 
 func TestTheSimulationCatchesPlantedBugs(t *testing.T) {
 	for _, planted := range []bug{
-		noGap, blindNames, keepsEpoch, keepsLostPositions, holdsWhileLacking, holdsAfterFailure, holdsTheEnd, resumesAtTheEnd,
+		noGap, blindNames, keepsBranch, keepsLostPositions, holdsWhileLacking, holdsAfterFailure, holdsTheEnd, resumesAtTheEnd,
 		sparesAnEarlierLife, promisesUnreceived,
 	} {
 		const tried = 100

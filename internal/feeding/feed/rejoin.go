@@ -17,7 +17,7 @@ import (
 //   - Dense layers are compared as in any session, and deletes below the sender's horizon rule out rejoining.
 //   - A receiver that cannot decode a block gives up its positions, so it does not come back to the same block.
 
-// BranchLog makes the partition a relay's, whose log others can rejoin, and begins a new epoch of it.
+// BranchLog makes the partition a relay's, whose log others can rejoin, and begins a new branch of it.
 // Call it before each subscription, with a seed that is never used again.
 func (p *Partition) BranchLog(seed uint64) {
 	p.log.keeps = true

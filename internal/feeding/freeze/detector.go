@@ -56,12 +56,12 @@ type Options struct {
 	Target time.Duration
 	// Wall reads the node's wall clock, as the time since 1970.
 	Wall func() time.Duration
-	// AgeProofs makes all of the node's proofs older. It must not call Tick, GiveUp, Epoch, MetAt or ObserveSender.
+	// AgeProofs makes all of the node's proofs older. It must not call Tick, GiveUp, Generation, MetAt or ObserveSender.
 	AgeProofs func(by time.Duration)
 }
 
 // Detector watches one node's clock. It is safe for concurrent use.
-// Tick, TickIfStepped, GiveUp, Epoch, MetAt and ObserveSender may wait for AgeProofs. The other methods may be called under a copy's lock.
+// Tick, TickIfStepped, GiveUp, Generation, MetAt and ObserveSender may wait for AgeProofs. The other methods may be called under a copy's lock.
 type Detector struct {
 	options   Options
 	tolerance time.Duration
@@ -109,7 +109,7 @@ type duration struct{ nanos atomic.Int64 }
 func (d *duration) load() time.Duration   { return time.Duration(d.nanos.Load()) }
 func (d *duration) store(v time.Duration) { d.nanos.Store(int64(v)) }
 
-// New returns a detector. It judges no clock before the first call of Tick or Epoch.
+// New returns a detector. It judges no clock before the first call of Tick or Generation.
 func New(options Options) *Detector {
 	d := &Detector{options: options, tolerance: toleranceFor(options.Target), senders: map[string]*sender{}, meetings: map[string]meeting{}}
 	d.newestMark.store(frontier.Never)
@@ -225,11 +225,11 @@ func (d *Detector) Marked(asOf, senderCheckedAt, senderUnbrokenSince, metAfter t
 }
 
 // UnbrokenSince returns a time such that a peer is shown any freeze between then and CheckedAt, or frontier.Never if it is shown all.
-func (d *Detector) UnbrokenSince(epoch Epoch, peer Tier) time.Duration {
+func (d *Detector) UnbrokenSince(generation Generation, peer Tier) time.Duration {
 	since := d.unbrokenSince.load()
 	for tier := peer; tier < Host; tier++ {
-		if epoch.lostBy[tier] > 0 { // LostFor leaves it out
-			since = max(since, epoch.correctedAt[tier])
+		if generation.lostBy[tier] > 0 { // LostFor leaves it out
+			since = max(since, generation.correctedAt[tier])
 		}
 	}
 	return since
@@ -277,16 +277,16 @@ func (d *Detector) ForCaller(clock *Clock, now, reading time.Duration) Jump {
 	return ours
 }
 
-// Epoch is the time between two corrections of a node's proofs. A connection belongs to the epoch in which it opened.
+// Generation is the time between two corrections of a node's proofs. A connection belongs to the generation in which it opened.
 // Marks are dated by its pings, which may be from before a freeze, so it must not be used in a later one.
-type Epoch struct {
+type Generation struct {
 	number uint64
 	// lostBy is the time that the node's clock is known to have missed, by the tier whose clock showed it.
 	lostBy, correctedAt [Host]time.Duration
 }
 
-// Corrections returns how many came before the epoch.
-func (e Epoch) Corrections() uint64 { return e.number }
+// Corrections returns how many came before the generation.
+func (e Generation) Corrections() uint64 { return e.number }
 
 // Tier is a peer's place on the way from the origin to the hosts.
 type Tier uint8
@@ -302,23 +302,25 @@ const (
 // LostFor returns the lost time to add to the boot clock that a peer is shown. The peer may have been frozen
 // together with this node, and finds out that way. It is told only what earlier tiers have shown,
 // or a correction could go round a ring of relays for ever.
-func (e Epoch) LostFor(peer Tier) (lost time.Duration) {
+func (e Generation) LostFor(peer Tier) (lost time.Duration) {
 	for _, shown := range e.lostBy[:peer] {
 		lost += shown
 	}
 	return lost
 }
 
-// Epoch returns the present one.
-func (d *Detector) Epoch(now time.Duration) Epoch {
+// Generation returns the present one.
+func (d *Detector) Generation(now time.Duration) Generation {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.tick(now)
-	return Epoch{number: d.corrections.Load(), lostBy: d.lostBy, correctedAt: d.correctedAt}
+	return Generation{number: d.corrections.Load(), lostBy: d.lostBy, correctedAt: d.correctedAt}
 }
 
-// Ended reports whether the node has corrected its proofs since an epoch, or is doing so.
-func (d *Detector) Ended(epoch Epoch) bool { return d.corrections.Load() != epoch.number }
+// Ended reports whether the node has corrected its proofs since a generation, or is doing so.
+func (d *Detector) Ended(generation Generation) bool {
+	return d.corrections.Load() != generation.number
+}
 
 // correct counts some time as lost. Lookups go on meanwhile, so it counts as a jump until every proof has been aged.
 func (d *Detector) correct(now, lost time.Duration, shownBy Tier) {

@@ -55,7 +55,7 @@ func (m *machine) reading(name string, incarnation uint64, wrongBy time.Duration
 }
 
 func (m *machine) hear(name string, incarnation uint64, wrongBy time.Duration) {
-	m.ObserveSender(m.Epoch(m.boot), m.reading(name, incarnation, wrongBy))
+	m.ObserveSender(m.Generation(m.boot), m.reading(name, incarnation, wrongBy))
 }
 
 func (m *machine) expectJump(when string, caller *Clock, wrongBy, want time.Duration) {
@@ -129,7 +129,7 @@ func TestSendersOutvoteAWrongOwnClock(t *testing.T) {
 
 func TestLostTimeIsCountedOnce(t *testing.T) {
 	m := newMachine(t)
-	before := m.Epoch(m.boot)
+	before := m.Generation(m.boot)
 	m.freeze(time.Hour)
 	m.hear("a", 1, 0)
 	m.hear("b", 1, 0)
@@ -150,7 +150,7 @@ func TestPingsThatQueuedUpDuringAFreezeAddUp(t *testing.T) {
 		m.freeze(500 * time.Millisecond)
 		reading := m.reading("a", 1, 0)
 		reading.After -= 200 * time.Millisecond
-		m.ObserveSender(m.Epoch(m.boot), reading)
+		m.ObserveSender(m.Generation(m.boot), reading)
 	}
 	m.expectAged("after a minute of them", time.Minute)
 }
@@ -160,7 +160,7 @@ func TestDelayDriftAndASendersOwnFreezeAreNotLostTime(t *testing.T) {
 	late := m.reading("c", 1, 0)
 	m.run(10 * time.Minute)
 	late.Before = m.boot
-	m.ObserveSender(m.Epoch(m.boot), late)
+	m.ObserveSender(m.Generation(m.boot), late)
 	m.hear("c", 1, 0)
 	m.expectAged("after a first reading that came late", 0)
 
@@ -171,7 +171,7 @@ func TestDelayDriftAndASendersOwnFreezeAreNotLostTime(t *testing.T) {
 
 	thawed := m.reading("c", 1, 0)
 	thawed.Boot -= time.Hour
-	m.ObserveSender(m.Epoch(m.boot), thawed)
+	m.ObserveSender(m.Generation(m.boot), thawed)
 	m.hear("c", 1, 0)
 	m.expectAged("after a sender has lost an hour and added it back", 0)
 }
@@ -205,7 +205,7 @@ func TestARestartedRelaysMarksSettleAJumpOnlyOnceEarlierProofsAreOutOfUse(t *tes
 	m.SetOldestProof(m.boot - time.Second)
 	reading := m.reading("a", 2, 0)
 	reading.Tier = OwnRegion
-	metAfter := m.ObserveSender(m.Epoch(m.boot), reading)
+	metAfter := m.ObserveSender(m.Generation(m.boot), reading)
 	caller := new(Clock)
 	m.expectJump("at first", caller, time.Hour, time.Hour)
 
@@ -233,9 +233,9 @@ func TestLostTimeIsNotPassedBackTowardItsSource(t *testing.T) {
 	m.freeze(time.Hour)
 	reading := m.reading("a", 1, 0)
 	reading.Tier = OtherRegion
-	m.ObserveSender(m.Epoch(m.boot), reading)
+	m.ObserveSender(m.Generation(m.boot), reading)
 	for tier, want := range map[Tier]time.Duration{Origin: 0, OtherRegion: 0, OwnRegion: time.Hour, Host: time.Hour} {
-		if got := m.Epoch(m.boot).LostFor(tier); got.Round(time.Second) != want {
+		if got := m.Generation(m.boot).LostFor(tier); got.Round(time.Second) != want {
 			t.Errorf("tier %d is told of %v, want %v", tier, got, want)
 		}
 	}

@@ -64,7 +64,7 @@ func TestClocksThatNTPSetsAfterAFreezeDoNotHideItFromANewCaller(t *testing.T) {
 		for _, name := range []string{"a", "b"} {
 			reading := m.reading(name, 1, 0)
 			reading.Boot = stopped + m.boot - time.Second
-			m.ObserveSender(m.Epoch(m.boot), reading)
+			m.ObserveSender(m.Generation(m.boot), reading)
 		}
 		m.mark()
 	}

@@ -24,7 +24,7 @@ func TestALatePingAndThenARestartAreNoFreeze(t *testing.T) {
 	late := m.reading("a", 1, 0)
 	m.run(8 * time.Second)
 	late.Before = m.boot
-	m.ObserveSender(m.Epoch(m.boot), late)
+	m.ObserveSender(m.Generation(m.boot), late)
 	m.expectNoAlarm("a", 2)
 }
 
@@ -34,7 +34,7 @@ func TestALateFirstPingIsNoFreeze(t *testing.T) {
 	m.run(8 * time.Second)
 	late.After = frontier.Never
 	late.Before = m.boot
-	m.ObserveSender(m.Epoch(m.boot), late)
+	m.ObserveSender(m.Generation(m.boot), late)
 	m.expectNoAlarm("a", 2)
 }
 
@@ -72,7 +72,7 @@ func TestASenderThatRestartsWithoutARebootAndWithAJump(t *testing.T) {
 				reading.Incarnation = incarnation
 				reading.Tier = c.tier
 				reading.After = after
-				m.ObserveSender(m.Epoch(m.boot), reading)
+				m.ObserveSender(m.Generation(m.boot), reading)
 				m.expectJump(name, new(Clock), 0, c.want)
 			}
 		}
@@ -93,7 +93,7 @@ func TestARestartedRelaysJumpCountsOnlyIfTheOriginsClockShowsOneToo(t *testing.T
 		for _, lead := range []Lead{{}, {c.wrongBy, time.Second}, {c.wrongBy, time.Second}} {
 			reading := m.reading("a", 2, c.wrongBy)
 			reading.Tier, reading.Lead = OwnRegion, lead
-			m.ObserveSender(m.Epoch(m.boot), reading)
+			m.ObserveSender(m.Generation(m.boot), reading)
 			m.run(time.Second)
 		}
 		m.expectJump(name, new(Clock), 0, c.want)

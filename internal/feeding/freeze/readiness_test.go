@@ -21,7 +21,7 @@ func TestReadinessCountsEveryJumpOfTheNodesThatALookupGivesUpOn(t *testing.T) {
 			m.run(ProofTimeout)
 			stepped := m.reading("a", 1, time.Hour)
 			stepped.Tier = OwnRegion
-			m.ObserveSender(m.Epoch(m.boot), stepped)
+			m.ObserveSender(m.Generation(m.boot), stepped)
 			m.Tick(m.boot)
 		},
 		"the node is cut off": func(m *machine) {

@@ -64,15 +64,15 @@ type sender struct {
 	behindAt time.Duration
 }
 
-// ObserveSender takes a reading that came over a connection of some epoch. Call it before taking the marks that came with it.
-// If it shows that the node has lost time, the node's proofs are aged, and the epoch ends.
+// ObserveSender takes a reading that came over a connection of some generation. Call it before taking the marks that came with it.
+// If it shows that the node has lost time, the node's proofs are aged, and the generation ends.
 //
 // It returns the time of the node's last mark from before it met the sender's process, which may not know of a freeze that followed.
 // For an origin node, whose clocks are not frozen, that is frontier.Never.
-func (d *Detector) ObserveSender(epoch Epoch, reading Reading) (metAfter time.Duration) {
+func (d *Detector) ObserveSender(generation Generation, reading Reading) (metAfter time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.Ended(epoch) {
+	if d.Ended(generation) {
 		return d.newestMark.load()
 	}
 	now := reading.Before

@@ -20,7 +20,7 @@ var ErrFrozen = errors.New("this machine was frozen with its clock after the con
 
 // peerClocks is a connection's part in that.
 type peerClocks struct {
-	epoch freeze.Epoch
+	generation freeze.Generation
 	// sentWall is the last wall time of the connection's opening that was sent, or zero. Only Next uses it.
 	sentWall time.Duration
 	// sentLead went with it.
@@ -116,9 +116,9 @@ func (p *Peer) writeClocks(frame *wire.Frame) {
 		return
 	}
 	p.clocks.sentWall, p.clocks.sentLead = wall, lead
-	boot := p.SentAt(0) + p.clocks.epoch.LostFor(p.tier())
-	frame.Clocks = &wire.Clocks{BootUs: boot.Microseconds(), WallUs: wall.Microseconds(), Corrections: p.clocks.epoch.Corrections()}
-	frame.Clocks.OtherLostUs = (p.clocks.epoch.LostFor(freeze.Host) - p.clocks.epoch.LostFor(p.tier())).Microseconds()
+	boot := p.SentAt(0) + p.clocks.generation.LostFor(p.tier())
+	frame.Clocks = &wire.Clocks{BootUs: boot.Microseconds(), WallUs: wall.Microseconds(), Corrections: p.clocks.generation.Corrections()}
+	frame.Clocks.OtherLostUs = (p.clocks.generation.LostFor(freeze.Host) - p.clocks.generation.LostFor(p.tier())).Microseconds()
 	frame.Clocks.LeadUs, frame.Clocks.LeadSlackUs = lead.Most.Microseconds(), lead.Slack.Microseconds()
 }
 
@@ -134,7 +134,7 @@ func (p *Peer) readClocks(now time.Duration, frame *wire.Frame, pingSent time.Du
 	opened := p.clocks.remote.Load()
 	if opened != nil && frame.Ping != 0 && p.sendsMarks() {
 		since := mux.SinceOpening(frame.Ping)
-		metAfter := p.node.freezes.ObserveSender(p.clocks.epoch, freeze.Reading{
+		metAfter := p.node.freezes.ObserveSender(p.clocks.generation, freeze.Reading{
 			Name: p.Remote.Name, Incarnation: p.Remote.Incarnation,
 			Tier: p.tier(), Upstream: p.direction == Upstream || !p.Local(),
 			Boot: freeze.Micros(opened.BootUs) + since, Wall: freeze.Micros(opened.WallUs) + since,
@@ -165,7 +165,7 @@ func (p *Peer) sendsMarks() bool {
 }
 
 // predatesFreeze reports whether the node has corrected its proofs since the connection opened.
-func (p *Peer) predatesFreeze() bool { return p.node.freezes.Ended(p.clocks.epoch) }
+func (p *Peer) predatesFreeze() bool { return p.node.freezes.Ended(p.clocks.generation) }
 
 // holdsMarks reports whether the peer must wait for its marks.
 //
@@ -198,7 +198,7 @@ func (out *Outbound) writeClockCheck(turn mux.Turn, progress *wire.Progress) {
 	}
 	freezes := peer.node.freezes
 	progress.ClockCheckedAgeMs = max(1, frontier.Age(frontier.Mark{AsOf: freezes.CheckedAt()}, turn.PingArrived))
-	if since := freezes.UnbrokenSince(peer.clocks.epoch, peer.tier()); since != frontier.Never {
+	if since := freezes.UnbrokenSince(peer.clocks.generation, peer.tier()); since != frontier.Never {
 		progress.ClockUnbrokenAgeMs = uint64(max(1, (turn.Now - since).Milliseconds()))
 	}
 }

@@ -60,7 +60,7 @@ type Node struct {
 	room      Room
 	models    atomic.Pointer[heldModels]
 	sessions  atomic.Uint64 // the last session number used
-	branches  atomic.Uint64 // how many epochs the logs of a relay have begun
+	branches  atomic.Uint64 // how many branches the logs of a relay have begun
 	offer     atomic.Pointer[Offer]
 	reach     atomic.Int32
 	catalog   knownCatalog

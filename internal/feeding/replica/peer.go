@@ -104,7 +104,7 @@ func (n *Node) Connect(now time.Duration, remote Identity, wake func()) *Peer {
 	p := &Peer{Remote: remote, node: n, direction: n.hooks.Direction(remote), nextReport: now, dispatcher: new(inPlace)}
 	p.offer.Store(&Offer{})
 	p.gainedAt.Store(int64(frontier.Never))
-	p.clocks.epoch = n.freezes.Epoch(now)
+	p.clocks.generation = n.freezes.Generation(now)
 	options := mux.Options{
 		Name: remote.Name, Incarnation: remote.Incarnation,
 		Partitions: n.options.Partitions, Target: n.options.Target, Models: n.Models, Share: n.shareOf,

@@ -82,7 +82,7 @@ func (s *Service) enqueue(p proposal) error {
 		s.window.settle(place, outcome.Err == nil)
 		done(outcome)
 	}
-	// No request expires for the sake of an epoch, and none holds up its stream for one.
+	// No request expires for the sake of an interval, and none holds up its stream for one.
 	isUrgent := p.joined != nil || CheckExpiry(p.expires, now+urgentWithin) != nil
 	if isFull := s.rounds.queues[p.group].add(p); isFull || isUrgent {
 		s.rounds.hurry()

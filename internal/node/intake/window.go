@@ -15,7 +15,7 @@ import (
 // journal/an-origin-that-does-not-collapse.md has the figures.
 
 const (
-	// windowTime is several epochs and commits, so the window holds up nobody on a node that keeps up.
+	// windowTime is several intervals and commits, so the window holds up nobody on a node that keeps up.
 	windowTime = 500 * time.Millisecond
 	// A window starts at mostWindow. One that is full while the cores are not grows by windowGrowth at each tick.
 	leastWindow, mostWindow = 4 << 20, 64 << 20

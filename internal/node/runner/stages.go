@@ -12,12 +12,12 @@ import (
 // Stage is a part of a publish's way through an origin node. Each is timed once for a message or an entry, and never for a row.
 type Stage int
 
-// A publish passes Window, Turn, Check, Epoch, Commit and Answer in turn. The rest are parts of Commit, which followers have too.
+// A publish passes Window, Turn, Check, Interval, Commit and Answer in turn. The rest are parts of Commit, which followers have too.
 const (
 	Window    Stage = iota // waiting until the node takes more
 	Turn                   // waiting for a core
 	Check                  // checking a message, and making its entries
-	Epoch                  // gathering with other requests
+	Interval               // gathering with other requests
 	Commit                 // from joining the log until applied
 	Answer                 // waiting for the rest of the message
 	LogWait                // waiting for the log's last write

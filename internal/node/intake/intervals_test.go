@@ -26,12 +26,12 @@ func TestOnlyACrowdWaitsAndOnlyWhileItPublishes(t *testing.T) {
 				c.note(now, &streams[i])
 			}
 		}
-		return epochFor(c.size(now))
+		return intervalFor(c.size(now))
 	}
-	if alone, crowded, few := publish(1), publish(1000), publish(7); alone != 0 || crowded != longestEpoch || few != 0 {
+	if alone, crowded, few := publish(1), publish(1000), publish(7); alone != 0 || crowded != longestInterval || few != 0 {
 		t.Errorf("one trainer waits for %v, a thousand for %v, and then seven for %v", alone, crowded, few)
 	}
-	if publish(1000); epochFor(c.size(now+2*crowdPeriod)) != 0 {
+	if publish(1000); intervalFor(c.size(now+2*crowdPeriod)) != 0 {
 		t.Error("trainers that have gone quiet still count")
 	}
 }
@@ -42,7 +42,7 @@ func TestAnEpochEndsOnTheAgreedClockOrWhenSomeRequestCannotWait(t *testing.T) {
 		proposal proposal
 		want     time.Duration
 	}{
-		"usual":          {proposal{entry: small, expires: readingAt(clock.Now() + time.Hour)}, longestEpoch - time.Millisecond},
+		"usual":          {proposal{entry: small, expires: readingAt(clock.Now() + time.Hour)}, longestInterval - time.Millisecond},
 		"a full entry":   {proposal{entry: make([]byte, mergedBytes)}, 0},
 		"holds a stream": {proposal{entry: small, joined: func() {}}, 0},
 		"expires soon":   {proposal{entry: small}, 0},
@@ -51,12 +51,12 @@ func TestAnEpochEndsOnTheAgreedClockOrWhenSomeRequestCannotWait(t *testing.T) {
 			s := New(nil, nil, nil, partition.Shape{Partitions: 1, Groups: 1}, nil)
 			for err := errExpired; err != nil; { // on a busy machine it may expire before it is queued
 				if name == "expires soon" {
-					test.proposal.expires = readingAt(clock.Now() + longestEpoch)
+					test.proposal.expires = readingAt(clock.Now() + longestInterval)
 				}
 				err = s.enqueue(test.proposal)
 			}
 			began := time.Now()
-			s.rounds.awaitEnd(longestEpoch, time.Unix(0, int64(1000*longestEpoch+time.Millisecond)))
+			s.rounds.awaitEnd(longestInterval, time.Unix(0, int64(1000*longestInterval+time.Millisecond)))
 			if waited := time.Since(began); waited != test.want {
 				t.Errorf("%s: it waited for %v, and not %v", name, waited, test.want)
 			}
@@ -80,7 +80,7 @@ func TestAnEpochMakesOneEntryForEachGroupOfWhatIsStillWanted(t *testing.T) {
 		r.queues[p.group].add(p)
 	}
 	leave()
-	round, hasMore := r.take(longestEpoch)
+	round, hasMore := r.take(longestInterval)
 	if len(round) != 3 || hasMore || dropped != 30 {
 		t.Fatalf("%d entries, more to come: %t, %d dropped", len(round), hasMore, dropped)
 	}
@@ -106,13 +106,13 @@ func TestAnOvertakenRequestShortensTheEpochsOfItsRefusalAndItsSecondCopy(t *test
 		if err := s.enqueue(proposal{entry: group.WithChecksum(data), expires: expires, isFromClient: true, lifetimeMs: 3_600_001}); err != nil {
 			t.Fatal(err)
 		}
-		return s.rounds.lengthAt(before, longestEpoch)
+		return s.rounds.lengthAt(before, longestInterval)
 	}
-	if first, second := lengthAfter("first"), lengthAfter("second"); first != longestEpoch || second != longestEpoch/contestedParts {
-		t.Errorf("an epoch lasts %v after the first writer of a row, and %v after the one that it has overtaken", first, second)
+	if first, second := lengthAfter("first"), lengthAfter("second"); first != longestInterval || second != longestInterval/contestedParts {
+		t.Errorf("an interval lasts %v after the first writer of a row, and %v after the one that it has overtaken", first, second)
 	}
-	if len(s.rounds.contested) == 0 || s.rounds.lengthAt(clock.Now()+contestedFor, longestEpoch) != longestEpoch {
-		t.Error("the refusal waits for a whole epoch, or epochs stay short")
+	if len(s.rounds.contested) == 0 || s.rounds.lengthAt(clock.Now()+contestedFor, longestInterval) != longestInterval {
+		t.Error("the refusal waits for a whole interval, or intervals stay short")
 	}
 }
 

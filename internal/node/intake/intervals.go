@@ -6,32 +6,32 @@ import (
 )
 
 // An entry costs about as much as twenty rows do, and with many trainers nearly every part of every batch would become one.
-// So a node with many trainers begins a round only at the end of an *epoch*. Each group then has one entry, and they all share one write to each disk and peer.
+// So a node with many trainers begins a round only at the end of an *interval*. Each group then has one entry, and they all share one write to each disk and peer.
 //
 // Waiting pays only if others publish meanwhile, so the length goes by the number of trainers. A few never wait, however fast they are.
-// Epochs end at multiples of their length on the origin's agreed clock, so the parts of a batch wait for the same moment on every node.
+// Intervals end at multiples of their length on the origin's agreed clock, so the parts of a batch wait for the same moment on every node.
 
 const (
-	// An epoch is longestEpoch, or that halved up to mostHalvings times.
-	longestEpoch = 48 * time.Millisecond
-	mostHalvings = 5
-	// epochPerTrainer lets trainers that each wait for their last answer still send 5,000 messages a second between them.
-	epochPerTrainer = 200 * time.Microsecond
-	// A request that expires within urgentWithin ends the epoch.
-	urgentWithin = 2 * longestEpoch
+	// An interval is longestInterval, or that halved up to mostHalvings times.
+	longestInterval = 48 * time.Millisecond
+	mostHalvings    = 5
+	// intervalPerTrainer lets trainers that each wait for their last answer still send 5,000 messages a second between them.
+	intervalPerTrainer = 200 * time.Microsecond
+	// A request that expires within urgentWithin ends the interval.
+	urgentWithin = 2 * longestInterval
 	// An overtaken request waits for two rounds, one for its refusal and one for its second copy. So for contestedFor
-	// after a refusal, an epoch is cut in contestedParts.
-	contestedFor   = longestEpoch
+	// after a refusal, an interval is cut in contestedParts.
+	contestedFor   = longestInterval
 	contestedParts = 4
 	// A trainer counts for the period in which it has sent a message, and for the next.
 	crowdPeriod = time.Second
 )
 
-// epochFor returns the length of an epoch on a node with so many active trainers. Zero means that nothing waits.
-func epochFor(trainers int64) time.Duration {
+// intervalFor returns the length of an interval on a node with so many active trainers. Zero means that nothing waits.
+func intervalFor(trainers int64) time.Duration {
 	for halvings := range mostHalvings + 1 {
-		if epoch := longestEpoch >> halvings; epoch <= time.Duration(trainers)*epochPerTrainer {
-			return epoch
+		if interval := longestInterval >> halvings; interval <= time.Duration(trainers)*intervalPerTrainer {
+			return interval
 		}
 	}
 	return 0

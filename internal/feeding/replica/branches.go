@@ -7,7 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// branchLog begins a new epoch of a relay's log; see package fanout. The time is in its seed
+// branchLog begins a new branch of a relay's log; see package fanout. The time is in its seed
 // because a machine whose memory was rolled back has the same incarnation and session numbers as its lost future,
 // and hosts would prefer that future's higher indexes.
 func (c *Copy) branchLog(now time.Duration) {
