@@ -51,11 +51,11 @@ func (l *lane) probe(table string) {
 }
 
 // doubtAbout returns until when copies of a sequence may land, given when they expire. The lock is held.
-func (l *lane) doubtAbout(sequence uint64, expiry time.Duration) time.Duration {
+func (l *lane) doubtAbout(sequence uint64, deadline time.Duration) time.Duration {
 	if l.lastAcknowledged >= sequence {
 		return 0
 	}
-	return expiry
+	return deadline
 }
 
 // lastCopyRefused notes that the newest copy of a part cannot land. The lane's lock is held.

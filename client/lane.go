@@ -107,7 +107,7 @@ type lane struct {
 	timeout time.Duration
 	// roundTrip is how long the last answer took, with its wait behind the parts before it.
 	roundTrip time.Duration
-	// pace sets the window; see window.go. It is that of node, which took lastTrip for its last answer or expiry.
+	// pace sets the window; see window.go. It is that of node, which took lastTrip for its last answer or timeout.
 	pace     pace
 	lastTrip time.Duration
 	node     *grpc.ClientConn
@@ -313,16 +313,16 @@ func (l *lane) Next() *freshetv1.PublishToGroupRequest {
 		return nil
 	}
 	p := l.parts[l.sent]
-	expiry := l.beginCopy(p)
+	deadline := l.beginCopy(p)
 	request := &freshetv1.PublishToGroupRequest{
 		Group:   uint32(l.group),
 		Rows:    p.rows,
 		PassOn:  true,
 		Stamp:   l.stamp(p),
-		Expires: l.leaderClock.Before(expiry),
+		Expires: l.leaderClock.Before(deadline),
 	}
 	request.TakesRefusals = true
-	request.LifetimeMs = leader.Lifetime(expiry - p.sentAt)
+	request.LifetimeMs = leader.Lifetime(deadline - p.sentAt)
 	if request.Expires.Clock == 0 {
 		p.lastCopyRefused() // it serves only to get a reading
 	}
@@ -373,7 +373,7 @@ func (l *lane) Take(received leader.Answer) error {
 	}
 	sequence := answer.GetSequence()
 	if err != nil {
-		l.hearExpiry(received)
+		l.hearLateRefusal(received)
 		err = leader.RetryIfBroken(err)
 		if leader.Transient(err) {
 			return err
@@ -412,9 +412,9 @@ func (l *lane) Take(received leader.Answer) error {
 	return err
 }
 
-// hearExpiry takes the time from a leader that found a request expired, or meant for another leader.
+// hearLateRefusal takes the time from a leader that found a request expired, or meant for another leader.
 // One that another writer has overtaken leaves the window as it is, since second copies land only if they arrive together.
-func (l *lane) hearExpiry(refusal leader.Answer) {
+func (l *lane) hearLateRefusal(refusal leader.Answer) {
 	tooSlow := l.leaderClock.HearRefusal(refusal.Trailer)
 	if tooSlow {
 		l.change(func() {

@@ -15,7 +15,7 @@ import (
 // tagTimeout is how long a load waits for a tag that its weights have overtaken, and tagPause is how often it looks.
 const tagTimeout, tagPause = 5 * time.Second, 20 * time.Millisecond
 
-var errTowersExpired = errors.New("the towers may have passed the staleness bound: refresh them more often, or try another region")
+var errTowersStale = errors.New("the towers may have passed the staleness bound: refresh them more often, or try another region")
 
 // Towers is the dense weights of one release, with a reader of that release's rows. It never changes, and is safe for concurrent use.
 // Use one Towers for all of a request, and replace it by [Towers.Refresh] every few seconds.
@@ -201,7 +201,7 @@ func (t *Towers) Reader() *Reader { return t.reader }
 func (t *Towers) Check() error {
 	for _, loaded := range t.loaded {
 		if loaded.validity.check("") != nil {
-			return errTowersExpired
+			return errTowersStale
 		}
 	}
 	return nil

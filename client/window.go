@@ -10,7 +10,7 @@ import (
 )
 
 // What has been sent cannot be taken back, and it expires if it waits for long. So a lane keeps in flight only
-// what its group acknowledges in a short time, and the rest waits here, where it has no expiry yet. See journal/queues-for-each-node.md.
+// what its group acknowledges in a short time, and the rest waits here, where it has no deadline yet. See journal/queues-for-each-node.md.
 
 const (
 	// laneSequences is below the 64 that the origin remembers, so a retry is always recognised.
@@ -47,7 +47,7 @@ func paceShownBy(p *part, roundTrip time.Duration) pace {
 	return pace{window: int(window), roundTrip: max(roundTrip, roundTrip*window/time.Duration(p.inFlight))}
 }
 
-// learn takes what the oldest part has shown by its answer or its expiry.
+// learn takes what the oldest part has shown by its answer or its timeout.
 // One stall makes every part in flight slow, and says nothing of the next ones. So slowness counts only once it has outlasted a flight.
 func (l *lane) learn(shown pace, took time.Duration) {
 	shown.roundTrip = min(shown.roundTrip, mostSlowdown*l.parts[0].tripBefore)

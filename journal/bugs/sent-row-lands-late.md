@@ -8,7 +8,7 @@
 **Cause.** Only the origin can decide that a request will never land. [Cancelling the parts](paused-node-delivers-withdrawn-rows.md) needs it to be reached.
 
 **Fix.** It is told in advance. Each of a mirror's requests has an expiry on the leader's own monotonic clock, which the client knows from the last answer.
-The leader [checks it](../../internal/node/intake/expiry.go) under the lock with which entries join the log, and any other process refuses the request. A mirror that cannot
+The leader [checks it](../../internal/node/intake/deadline.go) under the lock with which entries join the log, and any other process refuses the request. A mirror that cannot
 cancel its requests waits until they have expired. By then each is in a log or never will be, so it may still be committed, but only ahead of any later publish.
 
 A request lives for as long as its lane would wait for an answer: 10 s, or longer once the path has proved slow. One that is refused goes again with a new expiry.

@@ -6,13 +6,13 @@ import "time"
 // receiver's frontier would stand still with it. Raw rows merge while they wait, so a round of them ends however fast they change.
 
 // stopOutrun follows each logged block. A session in either state that has also fallen far behind the log stops forwarding,
-// and sends every row that it then lacks raw, before it tries again. So does any session that still needs a block when that expires.
+// and sends every row that it then lacks raw, before it tries again. So does any session that still needs a block when that gets too old.
 func (p *Partition) stopOutrun(now time.Duration) {
 	log, limit := &p.log, p.tailLimit()
 	for i := len(log.readers) - 1; i >= 0; i-- {
 		s := log.readers[i]
 		waits := s.hasLongBacklog() || s.Comparing() && !s.rejoined && !s.sendsTail()
-		if oldest := s.cursor.Unacknowledged; waits && log.SizeFrom(oldest).Memory > limit || p.hasExpired(now, oldest) {
+		if oldest := s.cursor.Unacknowledged; waits && log.SizeFrom(oldest).Memory > limit || p.isTooOld(now, oldest) {
 			if !s.sendsTail() { // a tail is raw rows already, and says nothing of the room for blocks
 				s.rawUntil = p.Rows.Frontier
 			}
@@ -25,7 +25,7 @@ func (p *Partition) stopOutrun(now time.Duration) {
 const lagsPerTarget = 16
 
 // mergeIfShorter follows each receipt. A session that is losing ground begins such a round as soon as that is shorter than the blocks that it lacks,
-// which it is if they change the same rows again and again. If it waited for a block to expire, the round might no longer fit in the bound.
+// which it is if they change the same rows again and again. If it waited for a block to get too old, the round might no longer fit in the bound.
 // A round costs the sender more CPU than the blocks do, so it is no remedy if that is what is short.
 func (s *Sender) mergeIfShorter(now time.Duration) {
 	p := s.feed.partition

@@ -61,8 +61,8 @@ func (r *Receiver) beginPiece(piece *wire.Piece) {
 	}
 }
 
-// Expire frees the part once a frontier has passed its version.
-func (p *PartialLayer) Expire(frontier row.Version) {
+// FreeIfPassed frees the part once a frontier has passed its version.
+func (p *PartialLayer) FreeIfPassed(frontier row.Version) {
 	if p.name.version <= frontier {
 		*p = PartialLayer{}
 	}

@@ -137,7 +137,7 @@ func TestAHostThatWasAwayForLongerThanTheLogIsFilled(t *testing.T) {
 	} else {
 		brief.close()
 	}
-	r.relay.expireLog(r.now + 2*keepFor)
+	r.relay.trimOldBlocks(r.now + 2*keepFor)
 	r.publish()
 	host := comeBack()
 	for host.sender.Comparing() {

@@ -52,7 +52,7 @@ type walks struct {
 // Step takes one step of the partition's walks, if it has any. Call it at every tick.
 func (p *Partition) Step(now time.Duration) {
 	p.LimitSharing(now)
-	p.expireLog(now)
+	p.trimOldBlocks(now)
 	left := p.step
 	p.backlogs.Step(&left)
 	for _, f := range p.feeds {

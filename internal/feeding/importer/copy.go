@@ -39,7 +39,7 @@ func (c *relayCopy) Tick(now time.Duration, peers []*replica.Peer, next *replica
 	c.subscribeToSiblings(now, peers)
 	c.tickRefill(now)
 	c.chooseImport(now, peers)
-	c.ExpireRegions(now, c.importing())
+	c.RemoveIdleRegions(now, c.importing())
 	c.reportLookups(now)
 	c.recallLookups(now)
 	c.offerOnward(now, next)

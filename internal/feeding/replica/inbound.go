@@ -275,7 +275,7 @@ func (in *Inbound) apply(context feed.Context, incarnation uint64, message *wire
 		c.endConflicting()
 	case message.GetProgress() != nil:
 		c.endBelowHorizon()
-		c.partialLayer.Expire(c.Partition.Rows.Frontier)
+		c.partialLayer.FreeIfPassed(c.Partition.Rows.Frontier)
 	case c.Partition.Changed != changed:
 		c.notifyPending()
 	}

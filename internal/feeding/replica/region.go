@@ -22,9 +22,9 @@ type RegionFeed struct {
 	LastFed time.Duration
 
 	arbiter failover.Arbiter
-	// keep is how long the feed is worth keeping since its last session ended. ExpireRegions turns that into expires.
-	keep    retention
-	expires time.Duration
+	// keep is how long the feed is worth keeping since its last session ended. RemoveIdleRegions turns that into removeAt.
+	keep     retention
+	removeAt time.Duration
 }
 
 // retention is a time, counted in tenths of the staleness target.
@@ -77,19 +77,19 @@ func (c *Contents) RemoveRegion(region *RegionFeed) {
 	c.Regions = without(c.Regions, region)
 }
 
-// ExpireRegions removes the feeds that have been without a session for longer than they are worth keeping.
+// RemoveIdleRegions removes the feeds that have been without a session for longer than they are worth keeping.
 // A relay that no longer imports keeps them until its successor has had time to compare, and to ask for their bases; see succession.go.
-func (c *Copy) ExpireRegions(now time.Duration, importing bool) {
+func (c *Copy) RemoveIdleRegions(now time.Duration, importing bool) {
 	for _, region := range slices.Clone(c.Regions) {
 		switch {
 		case region.Session != nil:
 		case region.keep > 0:
-			region.expires = now + c.Options.Target/10*time.Duration(region.keep)
+			region.removeAt = now + c.Options.Target/10*time.Duration(region.keep)
 			if !importing {
-				region.expires = max(region.expires, now+max(c.Options.Target/2, Reconnection))
+				region.removeAt = max(region.removeAt, now+max(c.Options.Target/2, Reconnection))
 			}
 			region.keep = 0
-		case now >= region.expires:
+		case now >= region.removeAt:
 			c.RemoveRegion(region)
 		}
 	}

@@ -55,7 +55,7 @@ func (c *Copy) settle(now time.Duration) {
 	const settlesPerTarget = 50
 	if now >= c.upkeep.nextSettle {
 		c.upkeep.nextSettle = now + c.Options.Target/settlesPerTarget
-		c.partialLayer.Expire(c.Partition.Rows.Frontier)
+		c.partialLayer.FreeIfPassed(c.Partition.Rows.Frontier)
 		c.Partition.Settle(c.Partition.Timeline.VersionAt(now - c.Options.Target))
 	}
 }

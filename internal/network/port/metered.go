@@ -42,11 +42,11 @@ var errMisbehaves = errors.New("the caller has had all that it may")
 //     a stream, it has dropped those that the client had reset before opening that one.
 type metered struct {
 	net.Conn
-	connection *connection
-	memory     *memory
-	reader     io.Reader
-	stranger   bool
-	expiry     *time.Timer // of a stranger
+	connection   *connection
+	memory       *memory
+	reader       io.Reader
+	stranger     bool
+	openingTimer *time.Timer // of a stranger
 
 	// held is this connection's part of memory.held, and movedAt when that last fell or began. Both change under mu.
 	held, movedAt [uses]atomic.Int64
@@ -69,7 +69,7 @@ func (p *Port) meter(served net.Conn, stranger bool) *metered {
 	}
 	if stranger {
 		m.reader = io.LimitReader(served, strangerBytes)
-		m.expiry = time.AfterFunc(openingTimeout, func() { _ = served.Close() })
+		m.openingTimer = time.AfterFunc(openingTimeout, func() { _ = served.Close() })
 	} else {
 		m.reader = bufio.NewReaderSize(served, readBuffer)
 	}
@@ -199,8 +199,8 @@ func (m *metered) Evict(excess admission.Excess) {
 }
 
 func (m *metered) Close() error {
-	if m.expiry != nil {
-		m.expiry.Stop()
+	if m.openingTimer != nil {
+		m.openingTimer.Stop()
 	}
 	m.writeOff()
 	return m.Conn.Close()

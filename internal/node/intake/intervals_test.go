@@ -49,7 +49,7 @@ func TestAnEpochEndsOnTheAgreedClockOrWhenSomeRequestCannotWait(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := New(nil, nil, nil, partition.Shape{Partitions: 1, Groups: 1}, nil)
-			for err := errExpired; err != nil; { // on a busy machine it may expire before it is queued
+			for err := errPastDeadline; err != nil; { // on a busy machine it may expire before it is queued
 				if name == "expires soon" {
 					test.proposal.expires = readingAt(clock.Now() + longestInterval)
 				}

@@ -23,8 +23,8 @@ import (
 )
 
 var (
-	errOvertaken  = fmt.Errorf("%s since this request was sent, another writer has published one of its rows, or has been opened and read its table: %w", leader.OvertakenPrefix, errExpired)
-	errBeforeTerm = fmt.Errorf("this request may have been sent before the node began to lead its group: %w", errExpired)
+	errOvertaken  = fmt.Errorf("%s since this request was sent, another writer has published one of its rows, or has been opened and read its table: %w", leader.OvertakenPrefix, errPastDeadline)
+	errBeforeTerm = fmt.Errorf("this request may have been sent before the node began to lead its group: %w", errPastDeadline)
 )
 
 // tenure is a stretch in which the node has led a group in one term. Anything may have joined the log before since.
@@ -69,7 +69,7 @@ func (s *Service) enqueue(p proposal) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := clock.Now()
-	if err := CheckExpiry(p.expires, now); err != nil { // a time on another clock says nothing here
+	if err := CheckDeadline(p.expires, now); err != nil { // a time on another clock says nothing here
 		return err
 	}
 	if p.isFromClient {
@@ -83,7 +83,7 @@ func (s *Service) enqueue(p proposal) error {
 		done(outcome)
 	}
 	// No request expires for the sake of an interval, and none holds up its stream for one.
-	isUrgent := p.joined != nil || CheckExpiry(p.expires, now+urgentWithin) != nil
+	isUrgent := p.joined != nil || CheckDeadline(p.expires, now+urgentWithin) != nil
 	if isFull := s.rounds.queues[p.group].add(p); isFull || isUrgent {
 		s.rounds.hurry()
 	}
@@ -173,7 +173,7 @@ func amend(checksummed []byte, verdict overtaking.Verdict) ([]byte, error) {
 
 // checkStillInTime runs under the lock with which entries join the log, and so looks at no row.
 func (s *Service) checkStillInTime(now time.Duration, p proposal) error {
-	if err := CheckExpiry(p.expires, now); err != nil {
+	if err := CheckDeadline(p.expires, now); err != nil {
 		return err
 	}
 	if p.judgedIn != nil && p.judgedIn != s.gates[p.group].tenure.Load() {

@@ -34,7 +34,7 @@ func TestARequestThatAnEarlierTermMayHaveOvertakenIsRefused(t *testing.T) {
 	if s.checkStillInTime(now, p) == nil {
 		t.Error("it joins the log on the verdict of an earlier term")
 	}
-	if err := s.judge(now, s.gates[0].tenure.Load(), &p); !errors.Is(err, errExpired) {
+	if err := s.judge(now, s.gates[0].tenure.Load(), &p); !errors.Is(err, errPastDeadline) {
 		t.Errorf("a request from before the leader's term got %v", err)
 	}
 }

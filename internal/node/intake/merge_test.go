@@ -21,7 +21,7 @@ func TestAMergedEntryKeepsItsPartsExpiriesAndChecksums(t *testing.T) {
 		queue.add(proposal{entry: group.WithChecksum([]byte{1, 2, 3}), expires: readingAt(expires), done: done})
 	}
 	taken, _ := queue.take(2 * time.Second)
-	if len(taken) != 2 || len(refusals) != 1 || !errors.Is(refusals[0], errExpired) {
+	if len(taken) != 2 || len(refusals) != 1 || !errors.Is(refusals[0], errPastDeadline) {
 		t.Fatalf("took %d, and refused with %v", len(taken), refusals)
 	}
 	e := mergedEntry{proposals: taken}
@@ -59,7 +59,7 @@ func TestAPartThatExpiresAfterItWasMergedIsRefusedAlone(t *testing.T) {
 	if err != nil || len(log.entries) != 1 {
 		t.Fatalf("%d entries joined the log: %v", len(log.entries), err)
 	}
-	if want := [3][]error{{nil}, {errExpired}, {nil}}; !reflect.DeepEqual(outcomes, want) {
+	if want := [3][]error{{nil}, {errPastDeadline}, {nil}}; !reflect.DeepEqual(outcomes, want) {
 		t.Errorf("the outcomes are %v", outcomes)
 	}
 	merged, intact := group.VerifyChecksum(log.entries[0])

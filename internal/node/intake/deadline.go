@@ -16,15 +16,15 @@ import (
 
 // A client that is cut off cannot take a request back, but it can wait until that has expired.
 //
-// The expiry is checked under the lock with which entries join the log. A publish that begins after
+// The deadline is checked under the lock with which entries join the log. A publish that begins after
 // it has passed therefore comes later in this leader's log, or in a later term. No wall clock is
 // trusted, and the entry does not change, so members need not agree on anything new.
 
 var (
-	errExpired = errors.New("expires: it has passed, or is of another clock: send the request again, with a time from the trailer " + leader.ClockTrailer)
-	errNoStamp = errors.New("stamp: it is missing, so a repeat could overwrite a newer value: " +
+	errPastDeadline = errors.New("expires: it has passed, or is of another clock: send the request again, with a time from the trailer " + leader.ClockTrailer)
+	errNoStamp      = errors.New("stamp: it is missing, so a repeat could overwrite a newer value: " +
 		"call OpenWriter, and give each publish that writer and epoch, and a rising sequence (see docs/api.md)")
-	errNoExpiry = errors.New("expires: it is missing, so a late request could overwrite a newer value: " +
+	errNoDeadline = errors.New("expires: it is missing, so a late request could overwrite a newer value: " +
 		"upgrade your Freshet client, or add your timeout to the `now` of this node's last answer (see docs/api.md)")
 )
 
@@ -41,7 +41,7 @@ func readingAt(now time.Duration) *freshetv1.ClockReading {
 	return &freshetv1.ClockReading{Clock: clockID(), Milliseconds: uint64(now.Milliseconds())}
 }
 
-// clockTrailer goes with errExpired.
+// clockTrailer goes with errPastDeadline.
 func clockTrailer() metadata.MD {
 	return metadata.Pairs(leader.ClockTrailer, fmt.Sprintf("%d %d", clockID(), clock.Now().Milliseconds()))
 }
@@ -52,7 +52,7 @@ func checkOrdered(rows *freshetv1.Rows, stamp *freshetv1.Stamp, expires *freshet
 		return errNoStamp
 	}
 	if expires == nil && len(rows.Ids)+len(rows.Deletes) > 0 {
-		return errNoExpiry
+		return errNoDeadline
 	}
 	return nil
 }
@@ -66,10 +66,10 @@ func forwardDeadline(expires *freshetv1.ClockReading, now time.Duration) time.Du
 	return time.Duration(latest) * time.Millisecond
 }
 
-// CheckExpiry passes a request that has none.
-func CheckExpiry(expires *freshetv1.ClockReading, now time.Duration) error {
+// CheckDeadline passes a request that has none.
+func CheckDeadline(expires *freshetv1.ClockReading, now time.Duration) error {
 	if expires != nil && (expires.Clock != clockID() || expires.Milliseconds <= uint64(now.Milliseconds())) {
-		return errExpired
+		return errPastDeadline
 	}
 	return nil
 }
