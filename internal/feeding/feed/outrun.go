@@ -3,7 +3,7 @@ package feed
 import "time"
 
 // Blocks go ahead of all else. So on a connection that cannot even carry the blocks, a comparison or a long backlog would hardly move, and the
-// receiver's frontier would stand still with it. Raw rows merge while they wait, so a round of them ends however fast they change.
+// receiver's frontier would stand still with it. Raw rows merge while they wait, so a pass of them ends however fast they change.
 
 // stopOutrun follows each logged block. A session in either state that has also fallen far behind the log stops forwarding,
 // and sends every row that it then lacks raw, before it tries again. So does any session that still needs a block when that gets too old.
@@ -24,9 +24,9 @@ func (p *Partition) stopOutrun(now time.Duration) {
 // lagsPerTarget is the part of a target by which a receiver must lag before raw rows are weighed against its blocks.
 const lagsPerTarget = 16
 
-// mergeIfShorter follows each receipt. A session that is losing ground begins such a round as soon as that is shorter than the blocks that it lacks,
-// which it is if they change the same rows again and again. If it waited for a block to get too old, the round might no longer fit in the bound.
-// A round costs the sender more CPU than the blocks do, so it is no remedy if that is what is short.
+// mergeIfShorter follows each receipt. A session that is losing ground begins such a pass as soon as that is shorter than the blocks that it lacks,
+// which it is if they change the same rows again and again. If it waited for a block to get too old, the pass might no longer fit in the bound.
+// A pass costs the sender more CPU than the blocks do, so it is no remedy if that is what is short.
 func (s *Sender) mergeIfShorter(now time.Duration) {
 	p := s.feed.partition
 	if s.forwarding != forwarding || !s.losesGround(now) || s.strained {
@@ -75,7 +75,7 @@ func (p *Partition) sampleLog(first uint64) (raw, blocks int) {
 	return raw, blocks
 }
 
-// Outrun reports whether the session is in such a round.
+// Outrun reports whether the session is in such a pass.
 func (s *Sender) Outrun() bool {
 	return s.rawUntil > 0 && (s.Comparing() || s.feed.Frontier() < s.rawUntil)
 }

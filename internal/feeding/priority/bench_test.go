@@ -65,17 +65,17 @@ func BenchmarkMargin(b *testing.B) {
 	}
 }
 
-// BenchmarkTopKRounds searches for the rounds that suit TopK best on the reference link, with raw rows as in QuickUpdate.
+// BenchmarkTopKRounds searches for the schedule that suits TopK best on the reference link, with raw rows as in QuickUpdate.
 // A load of 1 selects as many rows as the link carries.
 func BenchmarkTopKRounds(b *testing.B) {
 	const rowsInSecond = 0.025 / 60 * payload * 256 / (256 + 10) // as a share of all rows
 	raw := reference("raw", func(w *workload) { w.raw = true })
 	for _, every := range []time.Duration{5 * time.Second, 15 * time.Second, time.Minute, 3 * time.Minute, 5 * time.Minute, 10 * time.Minute} {
 		for _, load := range []float64{0.22, 0.8, 1, 1.2, 1.5, 2, 3, 5, 10, 100} {
-			rounds := Rounds{Every: every, Share: min(1, load*rowsInSecond*every.Seconds())}
-			b.Run(fmt.Sprintf("every=%v/load=%g/share=%.4f", every, load, rounds.Share), func(b *testing.B) {
+			schedule := TopKSchedule{Every: every, Share: min(1, load*rowsInSecond*every.Seconds())}
+			b.Run(fmt.Sprintf("every=%v/load=%g/share=%.4f", every, load, schedule.Share), func(b *testing.B) {
 				t := newTrial(raw, TopK, partitionRows/4, 1)
-				t.planner.SetRounds(rounds)
+				t.planner.SetSchedule(schedule)
 				got := t.steady()
 				b.ReportMetric(got.mean, "mean-s")
 				b.ReportMetric(got.worst, "worst-s")

@@ -20,7 +20,7 @@ type Planner struct {
 	cut         time.Duration
 	tickLength  time.Duration
 	tickSeconds float32
-	rounds      Rounds
+	schedule    TopKSchedule
 	tables      []table
 	// counting is set by the first Priority queue. Until then rows cost no memory.
 	counting bool
@@ -37,15 +37,15 @@ type table struct {
 // within target and must within bound. A bound of zero means that there is none.
 func NewPlanner(target, bound time.Duration) *Planner {
 	tickLength := max(1, target/ticksInTarget)
-	return &Planner{target: target, bound: bound, tickLength: tickLength, tickSeconds: float32(tickLength.Seconds()), rounds: DefaultRounds(target)}
+	return &Planner{target: target, bound: bound, tickLength: tickLength, tickSeconds: float32(tickLength.Seconds()), schedule: DefaultSchedule(target)}
 }
 
 // Target returns how soon a change should arrive.
 func (p *Planner) Target() time.Duration { return p.target }
 
-// SetRounds replaces the default rounds of TopK queues. A field that is zero keeps its default.
-func (p *Planner) SetRounds(rounds Rounds) {
-	p.rounds = Rounds{Every: cmp.Or(rounds.Every, p.rounds.Every), Share: cmp.Or(rounds.Share, p.rounds.Share)}
+// SetSchedule replaces the default schedule of TopK queues. A field that is zero keeps its default.
+func (p *Planner) SetSchedule(schedule TopKSchedule) {
+	p.schedule = TopKSchedule{Every: cmp.Or(schedule.Every, p.schedule.Every), Share: cmp.Or(schedule.Share, p.schedule.Share)}
 }
 
 // SetWeight says how much a table's staleness counts. The default is 1.

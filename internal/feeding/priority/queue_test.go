@@ -113,7 +113,7 @@ func TestOldestFirstGoesByBirth(t *testing.T) {
 
 func TestTopKSendsTheFarthestMovedAndStarvesTheRest(t *testing.T) {
 	planner := NewPlanner(target, 0)
-	planner.SetRounds(Rounds{Every: target, Share: 0.05})
+	planner.SetSchedule(TopKSchedule{Every: target, Share: 0.05})
 	queue := planner.NewQueue(TopK)
 	for slot := range uint32(40) {
 		planner.Written(0, Ref{Slot: slot})

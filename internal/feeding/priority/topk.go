@@ -6,20 +6,20 @@ import (
 	"time"
 )
 
-// Rounds says how often the TopK policy selects rows, and how many.
-type Rounds struct {
+// TopKSchedule says how often the TopK policy selects rows, and how many.
+type TopKSchedule struct {
 	Every time.Duration
 	// Share is the part of all rows that a round selects, at most.
 	Share float64
 }
 
-// DefaultRounds returns the rounds that were found to suit TopK best: see journal/a-fair-top-k.md.
+// DefaultSchedule returns the schedule that was found to suit TopK best: see journal/a-fair-top-k.md.
 // QuickUpdate's own are 5% of the rows every 10 minutes (NSDI 2024).
-func DefaultRounds(target time.Duration) Rounds {
-	return Rounds{Every: target / 40, Share: 0.01}
+func DefaultSchedule(target time.Duration) TopKSchedule {
+	return TopKSchedule{Every: target / 40, Share: 0.01}
 }
 
-// snapshotTargets is how many targets pass between the rounds that select every row: QuickUpdate's 6 hours.
+// snapshotTargets is how many targets pass between the selections of every row: QuickUpdate's 6 hours.
 const snapshotTargets = 36
 
 // The keys of a topK's calendars.
@@ -36,11 +36,11 @@ const (
 type topK struct {
 	planner *Planner
 	// lists has the rows that are held, and those that are selected.
-	lists                   [2]calendar
-	rows                    byTicket[ranked]
-	count                   int
-	started                 bool
-	nextRound, nextSnapshot time.Duration
+	lists                       [2]calendar
+	rows                        byTicket[ranked]
+	count                       int
+	started                     bool
+	nextSelection, nextSnapshot time.Duration
 }
 
 // ranked is a waiting row. bytes is never zero.
@@ -114,11 +114,11 @@ func (q *topK) PrefetchRows(uint32, []uint32) {}
 func (q *topK) Pop(now time.Duration, _ float64) (Choice, bool) {
 	if !q.started {
 		q.started = true
-		q.nextRound = now + q.planner.rounds.Every
+		q.nextSelection = now + q.planner.schedule.Every
 		q.nextSnapshot = now + snapshotTargets*q.planner.target
 	}
-	if now >= q.nextRound {
-		q.nextRound = max(q.nextRound+q.planner.rounds.Every, now)
+	if now >= q.nextSelection {
+		q.nextSelection = max(q.nextSelection+q.planner.schedule.Every, now)
 		q.selectRows(now)
 	}
 	ticket, found := q.lists[selected].first()
@@ -141,7 +141,7 @@ func (q *topK) selectRows(now time.Duration) {
 			backlog = append(backlog, ticket)
 		}
 	}
-	top := q.planner.rounds.Share * float64(q.planner.rows())
+	top := q.planner.schedule.Share * float64(q.planner.rows())
 	if now >= q.nextSnapshot {
 		q.nextSnapshot = now + snapshotTargets*q.planner.target
 		top = float64(len(backlog))

@@ -102,7 +102,7 @@ func (c *Copy) NewPartition(rows *rowset.Set, memory *feed.Memory) *feed.Partiti
 	const marksPerTarget = 200
 	timeline := frontier.NewTimeline(c.Options.Target / marksPerTarget)
 	planner := priority.NewPlanner(c.Options.Target, c.Options.Bound)
-	planner.SetRounds(c.Options.TopK)
+	planner.SetSchedule(c.Options.TopK)
 	planner.SetCut(c.Options.SurviveCut)
 	p := feed.NewPartition(rows, timeline, planner, memory)
 	p.SetStep(c.Options.WalkStep)

@@ -34,7 +34,7 @@ type Options struct {
 	Delta      bool
 	FeedMemory int64
 	// TopK is for the policy of that name.
-	TopK priority.Rounds
+	TopK priority.TopKSchedule
 	// SurviveCut is how long a cut of its link another site should be able to outlast, where that costs little freshness.
 	SurviveCut time.Duration
 	// WalkStep, if set, is for feed.Partition.SetStep. With a small one, a simulation's short backlogs take many steps too.

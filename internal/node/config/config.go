@@ -45,7 +45,7 @@ type Staleness struct{ Target, Bound time.Duration }
 // Feeds says how rows are chosen and coded.
 type Feeds struct {
 	Policy priority.Policy
-	TopK   priority.Rounds // for that policy; a field that is zero has its default
+	TopK   priority.TopKSchedule // for that policy; a field that is zero has its default
 	// `coding: raw` turns Delta off, and saves the coder's CPU: raw rows are packed at 2,000 to 3,000 MB/s, and coded ones at 315 to
 	// 506. It is not the default because coded rows are about 1.9 times smaller, and raw ones cannot hold the bound at the reference
 	// budget. Choose it for comparisons, or where links have room to spare and CPU has none. See journal/delta-coding.md.

@@ -145,9 +145,9 @@ func parseSizeWithUnit(text string) (int64, error) {
 	return ParseSize(text)
 }
 
-func parseTopK(f field) priority.Rounds {
+func parseTopK(f field) priority.TopKSchedule {
 	fields := f.section("every", "share")
-	return priority.Rounds{Every: optional(fields["every"], 0, parseDuration), Share: optional(fields["share"], 0, parseShare)}
+	return priority.TopKSchedule{Every: optional(fields["every"], 0, parseDuration), Share: optional(fields["share"], 0, parseShare)}
 }
 
 func parseTables(f field) []Table {

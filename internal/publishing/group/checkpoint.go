@@ -15,71 +15,71 @@ import (
 
 const (
 	// A node with little to write still checkpoints, so that tombstones can go: after
-	// idleRest, or restFactor times as long as the last round took if that is more, up to Options.LongestRest.
+	// idleRest, or restFactor times as long as the last cycle took if that is more, up to Options.LongestRest.
 	idleRest   = 30 * time.Second
 	restFactor = 100
 	// overdueFactor times the usual growth, and the node takes no more proposals.
 	overdueFactor = 8
-	// mostSkippedRounds in a row may save nothing. That takes at most fewTombstones, and one more for every rowsPerTombstone.
-	mostSkippedRounds = 3
+	// mostSkippedCycles in a row may save nothing. That takes at most fewTombstones, and one more for every rowsPerTombstone.
+	mostSkippedCycles = 3
 	fewTombstones     = 1024
 	rowsPerTombstone  = 32
-	// A folder in memory also takes spareRoundsOfMemory, since the other processes of the machine may be growing too.
-	spareRoundsOfMemory = 8
+	// A folder in memory also takes spareCyclesOfMemory, since the other processes of the machine may be growing too.
+	spareCyclesOfMemory = 8
 	// maxHeaderBytes has room for the outline of a million terms.
 	maxHeaderBytes = 128 << 20
 
 	checkpointPrefix = "group-"
 )
 
-// rounds paces checkpoints. A round starts a segment, copies to it the entries that its checkpoints
-// may not cover (space.go), saves each group in turn, and deletes the log from before the previous round. What is left lets a member catch
-// up without a snapshot, or with one that took a whole round to arrive.
+// cycles paces checkpoints. A cycle starts a segment, copies to it the entries that its checkpoints
+// may not cover (space.go), saves each group in turn, and deletes the log from before the previous cycle. What is left lets a member catch
+// up without a snapshot, or with one that took a whole cycle to arrive.
 //
-// On a large node every other round saves nothing. It only deletes the log that the round before has covered.
+// On a large node every other cycle saves nothing. It only deletes the log that the cycle before has covered.
 // That halves the cost of checkpoints, and the log takes no more room. A start has twice as much to replay.
 //
-// A node that can afford it saves in only every fourth round, and its log is then up to four rounds long.
+// A node that can afford it saves in only every fourth cycle, and its log is then up to four cycles long.
 // journal/one-pass-at-the-origin.md has what that gains and costs.
-type rounds struct {
+type cycles struct {
 	running bool
-	// urgent says that the node started on a nearly full disk, and has not finished a round since.
-	// Its members take no Raft message meanwhile, or new entries would use up the room that the round needs.
+	// urgent says that the node started on a nearly full disk, and has not finished a cycle since.
+	// Its members take no Raft message meanwhile, or new entries would use up the room that the cycle needs.
 	urgent bool
-	// saved says that the latest round of this run saved the groups, and maySkip how many more may save nothing.
+	// saved says that the latest cycle of this run saved the groups, and maySkip how many more may save nothing.
 	saved   bool
 	maySkip int
-	// long says that the log could afford to be long when the latest round began, as it last could at longAt.
+	// long says that the log could afford to be long when the latest cycle began, as it last could at longAt.
 	long   bool
 	longAt time.Duration
 	// copyDue says that the next frame of the log must begin with copyUnapplied's writes.
 	copyDue bool
-	// segment is the one that the latest round started, and grown what was logged since.
+	// segment is the one that the latest cycle started, and grown what was logged since.
 	segment uint64
 	grown   int64
-	// kept is what was logged between the last two rounds, which only the next one deletes.
+	// kept is what was logged between the last two cycles, which only the next one deletes.
 	kept int64
-	// freeAfter is the room that the disk had at the end of the last round.
+	// freeAfter is the room that the disk had at the end of the last cycle.
 	freeAfter int64
 	// free is the room as last measured, which it is after each write to the log. unwritten is the bytes of entries that wait for a write.
 	free, unwritten int64
-	// began and ended are of the last round that saved.
+	// began and ended are of the last cycle that saved.
 	began, ended time.Duration
 }
 
-func (r *rounds) grow(entries []wal.Entry) {
+func (r *cycles) grow(entries []wal.Entry) {
 	for _, e := range entries {
 		r.grown += int64(e.Length) + entryOverhead
 	}
 }
 
-func (r *rounds) rested(now, longest time.Duration) bool {
+func (r *cycles) rested(now, longest time.Duration) bool {
 	return now-max(r.ended, r.longAt) > max(idleRest, min(restFactor*(r.ended-r.began), longest))
 }
 
-// roundBytes is the growth at which a round is due. It follows the size of the
+// cycleBytes is the growth at which a cycle is due. It follows the size of the
 // state, so that checkpoints cost a fixed amount for each byte published.
-func (n *Node) roundBytes() int64 {
+func (n *Node) cycleBytes() int64 {
 	var held int64
 	for _, g := range n.groups {
 		held += g.condition.Held
@@ -88,12 +88,12 @@ func (n *Node) roundBytes() int64 {
 }
 
 func (n *Node) checkpointsOverdue() bool {
-	return n.rounds.running && n.rounds.grown > overdueFactor*n.roundBytes()
+	return n.cycles.running && n.cycles.grown > overdueFactor*n.cycleBytes()
 }
 
-func (n *Node) maybeStartRound(now time.Duration) {
-	r := &n.rounds
-	unsaved := r.kept > 2*n.roundBytes() // the state has shrunk, and the log should follow
+func (n *Node) maybeStartCycle(now time.Duration) {
+	r := &n.cycles
+	unsaved := r.kept > 2*n.cycleBytes() // the state has shrunk, and the log should follow
 	for _, g := range n.groups {
 		if g.busy != "" {
 			return
@@ -104,12 +104,12 @@ func (n *Node) maybeStartRound(now time.Duration) {
 		unsaved = unsaved || g.condition.Unsaved > 0
 	}
 	mustSave := r.urgent || n.logNeedsCutting() || unsaved && r.rested(now, n.options.LongestRest)
-	due := mustSave || r.grown >= n.roundBytes()
+	due := mustSave || r.grown >= n.cycleBytes()
 	if r.running || !due {
 		return
 	}
 	keep := r.segment
-	n.planRound(now, mustSave)
+	n.planCycle(now, mustSave)
 	r.running, r.kept, r.grown = true, r.grown, 0
 	var segment uint64
 	n.run(LogLane, func(time.Duration) (err error) {
@@ -117,61 +117,61 @@ func (n *Node) maybeStartRound(now time.Duration) {
 		return err
 	}, func(time.Duration) {
 		r.segment, r.copyDue = segment, true
-		n.write(nil, func(time.Duration, []wal.Entry) { n.continueRound(0, keep) })
+		n.write(nil, func(time.Duration, []wal.Entry) { n.continueCycle(0, keep) })
 	})
 }
 
-// planRound decides whether the round that begins now saves the groups.
-func (n *Node) planRound(now time.Duration, mustSave bool) {
-	r := &n.rounds
+// planCycle decides whether the cycle that begins now saves the groups.
+func (n *Node) planCycle(now time.Duration, mustSave bool) {
+	r := &n.cycles
 	r.long = !mustSave && n.affordsLongLog()
 	if r.long {
 		r.longAt = now
 	}
 	r.saved = mustSave || !n.maySkipSaving()
 	if r.saved {
-		r.began, r.maySkip = now, mostSkippedRounds
+		r.began, r.maySkip = now, mostSkippedCycles
 	} else {
 		r.maySkip--
 	}
 }
 
-// maySkipSaving reports whether the next round can leave the checkpoints as they are. Afterwards they cover none
+// maySkipSaving reports whether the next cycle can leave the checkpoints as they are. Afterwards they cover none
 // of the log, so a start on a full disk would have nothing to delete. So there must be ample room.
 func (n *Node) maySkipSaving() bool {
-	usual := n.roundBytes()
+	usual := n.cycleBytes()
 	isLarge := usual > n.options.CheckpointBytes
-	isLate := n.rounds.grown > 2*usual
-	hasRoom := n.rounds.freeAfter > 2*usual
-	return n.rounds.maySkip > 0 && (n.rounds.saved || n.rounds.long) && isLarge && !isLate && hasRoom
+	isLate := n.cycles.grown > 2*usual
+	hasRoom := n.cycles.freeAfter > 2*usual
+	return n.cycles.maySkip > 0 && (n.cycles.saved || n.cycles.long) && isLarge && !isLate && hasRoom
 }
 
-// affordsLongLog reports whether the node is large, has room for two more rounds as it is, and has little memory that waits for a checkpoint.
+// affordsLongLog reports whether the node is large, has room for two more cycles as it is, and has little memory that waits for a checkpoint.
 func (n *Node) affordsLongLog() bool {
 	var rows, tombstones int
 	for _, g := range n.groups {
 		rows, tombstones = rows+g.condition.Rows, tombstones+g.condition.Tombstones
 	}
-	usual := n.roundBytes()
+	usual := n.cycleBytes()
 	if n.options.SpareMemory != nil {
-		if spare, known := n.options.SpareMemory(); !known || spare < float64(spareRoundsOfMemory*usual) {
+		if spare, known := n.options.SpareMemory(); !known || spare < float64(spareCyclesOfMemory*usual) {
 			return false
 		}
 	}
-	return usual > n.options.CheckpointBytes && n.rounds.free > 2*usual && tombstones <= fewTombstones+rows/rowsPerTombstone
+	return usual > n.options.CheckpointBytes && n.cycles.free > 2*usual && tombstones <= fewTombstones+rows/rowsPerTombstone
 }
 
-func (n *Node) continueRound(next int, keep uint64) {
-	for ; n.rounds.saved && next < len(n.groups); next++ {
+func (n *Node) continueCycle(next int, keep uint64) {
+	for ; n.cycles.saved && next < len(n.groups); next++ {
 		if m := n.groups[next].member; m != nil && !m.saving && m.handed.Index > m.saved {
-			m.saveCheckpoint(func() { n.continueRound(next+1, keep) })
+			m.saveCheckpoint(func() { n.continueCycle(next+1, keep) })
 			return
 		}
 	}
 	trim := (*wal.Log).Trim
 	if n.shortOfRoom() {
-		keep = n.rounds.segment // a member that lags must then fetch a snapshot
-	} else if n.rounds.long {
+		keep = n.cycles.segment // a member that lags must then fetch a snapshot
+	} else if n.cycles.long {
 		trim = (*wal.Log).Recycle
 	}
 	needed := keep
@@ -191,12 +191,12 @@ func (n *Node) continueRound(next int, keep uint64) {
 			free, unknown = n.options.Folder.Free()
 			return err
 		}, func(now time.Duration) {
-			n.rounds.running, n.rounds.urgent, n.rounds.freeAfter = false, false, free
+			n.cycles.running, n.cycles.urgent, n.cycles.freeAfter = false, false, free
 			if unknown == nil {
-				n.rounds.free = free
+				n.cycles.free = free
 			}
-			if n.rounds.saved {
-				n.rounds.ended = now
+			if n.cycles.saved {
+				n.cycles.ended = now
 			}
 		})
 	})

@@ -5,14 +5,14 @@ import (
 	"time"
 )
 
-// Tombstones go only once a checkpoint covers them, and a large node's round takes minutes.
+// Tombstones go only once a checkpoint covers them, and a large node's cycle takes minutes.
 func TestASlowRoundPutsTheNextOffOnlySoFar(t *testing.T) {
 	for took, rest := range map[time.Duration]time.Duration{
 		time.Millisecond: idleRest, time.Second: 100 * time.Second, 5 * time.Minute: 30 * time.Minute,
 	} {
-		r := rounds{ended: took}
+		r := cycles{ended: took}
 		if r.rested(took+rest, 30*time.Minute) || !r.rested(took+rest+1, 30*time.Minute) {
-			t.Errorf("after a round of %v, the rest is not %v", took, rest)
+			t.Errorf("after a cycle of %v, the rest is not %v", took, rest)
 		}
 	}
 }
@@ -33,20 +33,20 @@ func TestANodeSavesInEveryFourthRoundOnlyIfItCanAffordTheLog(t *testing.T) {
 		"little room":     {held, held, 0, "SSSSSSSSS", 0},
 		"a small model":   {held / 100, 3 * held, 0, "SSSSSSSSS", 0},
 	} {
-		n := &Node{options: Options{CheckpointBytes: 64 << 20}, rounds: rounds{free: c.free, freeAfter: c.free}}
+		n := &Node{options: Options{CheckpointBytes: 64 << 20}, cycles: cycles{free: c.free, freeAfter: c.free}}
 		n.groups = []*group{{condition: Condition{Held: c.held, Rows: rows, Tombstones: c.tombstones}}}
 		if c.memory > 0 {
 			n.options.SpareMemory = func() (float64, bool) { return c.memory, true }
 		}
 		got := ""
-		for round := range len(c.want) {
-			n.planRound(time.Duration(round)*time.Hour, false)
-			got += map[bool]string{true: "S", false: "-"}[n.rounds.saved]
+		for cycle := range len(c.want) {
+			n.planCycle(time.Duration(cycle)*time.Hour, false)
+			got += map[bool]string{true: "S", false: "-"}[n.cycles.saved]
 		}
 		if got != c.want {
-			t.Errorf("with %s the rounds are %s, not %s", name, got, c.want)
+			t.Errorf("with %s the cycles are %s, not %s", name, got, c.want)
 		}
-		if !n.rounds.rested(time.Duration(len(c.want))*time.Hour, 30*time.Minute) {
+		if !n.cycles.rested(time.Duration(len(c.want))*time.Hour, 30*time.Minute) {
 			t.Errorf("with %s it would not save once the log has stopped growing", name)
 		}
 	}

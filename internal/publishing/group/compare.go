@@ -6,7 +6,7 @@ package group
 // log, and their answers carry the results. Each member judges only itself: if the other
 // two agree against it, it quarantines its rows and rejoins.
 //
-// A round follows each load of a checkpoint or snapshot, which is how wrong rows
+// A comparison follows each load of a checkpoint or snapshot, which is how wrong rows
 // get in, and comes before each audit of the regions. A member that has just copied
 // its rows from another proves nothing by agreeing with it, so those two are no majority.
 //
@@ -20,22 +20,25 @@ import (
 )
 
 const (
-	// roundPause is the rest after a round, in which the members' digests arrive.
-	roundPause = 2 * time.Second
+	// comparisonPause is the rest after a comparison, in which the members' digests arrive.
+	comparisonPause = 2 * time.Second
 	// disputePause is the rest while members differ. Publishes may have replaced the rows in question since.
 	disputePause = 10 * time.Second
-	// Each time that an audit needs another round it waits twice as long for slow members, by up to mostAuditPatience.
+	// Each time that an audit needs another comparison it waits twice as long for slow members, by up to mostAuditPatience.
 	mostAuditPatience = 10 * time.Minute
 )
 
-// Digest sums up a machine's state in one round. Round is zero if there has been none.
-type Digest struct{ Round, Sum uint64 }
+// Digest sums up a machine's state in one comparison. Comparison is zero if there has been none.
+type Digest struct {
+	Comparison uint64 `json:"Round"`
+	Sum        uint64
+}
 
 // comparison is what a node knows of the comparisons of one group. It outlives a member.
 type comparison struct {
 	auditAt     time.Duration
 	auditWanted bool
-	// outvotedIn is the last round in which this node's rows were found wrong, and outvoted counts such rounds.
+	// outvotedIn is the last comparison in which this node's rows were found wrong, and outvoted counts such comparisons.
 	outvotedIn, outvoted uint64
 	outvotedAt           time.Duration
 	// reloads counts the times that the node found by itself that memory had damaged its rows.
@@ -63,7 +66,7 @@ func (n *Node) Audit() {
 	}
 }
 
-// compare begins a round, if this member leads and one is due.
+// compare begins a comparison, if this member leads and one is due.
 func (c *rowCheck) compare(now time.Duration) {
 	m := c.member
 	r := m.leadership
@@ -73,27 +76,27 @@ func (c *rowCheck) compare(now time.Duration) {
 	switch {
 	case r == nil || !r.leased:
 	case m.condition.Digesting:
-		r.compareAt, r.recompareAt = now+roundPause, now+disputePause
-	case now >= r.compareAt && (c.auditNeedsRound(now) || c.anyUncompared(now) || c.unverified() && now >= r.recompareAt):
-		round := 1 + m.node.options.Random.Uint64N(1<<52)
-		r.compareAt, r.recompareAt = now+roundPause, now+disputePause
+		r.compareAt, r.recompareAt = now+comparisonPause, now+disputePause
+	case now >= r.compareAt && (c.auditNeedsComparison(now) || c.anyUncompared(now) || c.unverified() && now >= r.recompareAt):
+		comparison := 1 + m.node.options.Random.Uint64N(1<<52)
+		r.compareAt, r.recompareAt = now+comparisonPause, now+disputePause
 		if m.auditWanted && r.auditAfter != 0 {
 			r.auditPatience = min(2*r.auditPatience+disputePause, mostAuditPatience)
 		}
 		if m.auditWanted {
-			r.auditAfter = round
+			r.auditAfter = comparison
 		}
 		var entry []byte
-		m.onMachine(func(time.Duration) { entry = m.machine.BeginDigest(round) }, func(now time.Duration) {
+		m.onMachine(func(time.Duration) { entry = m.machine.BeginDigest(comparison) }, func(now time.Duration) {
 			if m.leadership == r {
-				_ = m.propose(now, entry, nil) // what called for the round will call for another
+				_ = m.propose(now, entry, nil) // what called for the comparison will call for another
 			}
 		})
 	}
 }
 
-// auditNeedsRound gives slow members longer than roundPause to end an audit's round. Only their digests of the latest one count.
-func (c *rowCheck) auditNeedsRound(now time.Duration) bool {
+// auditNeedsComparison gives slow members longer than comparisonPause to end an audit's comparison. Only their digests of the latest one count.
+func (c *rowCheck) auditNeedsComparison(now time.Duration) bool {
 	r := c.member.leadership
 	return c.member.auditWanted && (r.auditAfter == 0 || now >= r.recompareAt+r.auditPatience)
 }
@@ -107,22 +110,22 @@ func (c *rowCheck) tellUnverified() {
 	c.member.onMachine(func(time.Duration) { c.member.machine.SetUnverified(unverified) }, nil)
 }
 
-// uncompared reports whether the member is up to date with rows that no round has covered.
-// It says so in mid-round too. A leader that is in that round takes no notice, and one that sat it out will never end it.
+// uncompared reports whether the member is up to date with rows that no comparison has covered.
+// It says so in the middle of one too. A leader that is in that comparison takes no notice, and one that sat it out will never end it.
 func (c *rowCheck) uncompared() bool {
 	m := c.member
-	return m.phase == running && m.confirmations.currentAsOf > 0 && m.condition.Digest.Round == 0
+	return m.phase == running && m.confirmations.currentAsOf > 0 && m.condition.Digest.Comparison == 0
 }
 
-// aheadOfLeader reports whether the member's rows are unverified after a round that its leader has not ended, and may have sat out.
+// aheadOfLeader reports whether the member's rows are unverified after a comparison that its leader has not ended, and may have sat out.
 func (c *rowCheck) aheadOfLeader() bool {
 	m := c.member
 	if !c.loaded || m.phase != running || m.leader == 0 || m.leadership != nil {
 		return false
 	}
 	node, _ := m.nodeOf(m.leader)
-	leader, own := m.answers[node], m.condition.Digest.Round
-	return own != 0 && !m.condition.Digesting && leader.Digest.Round != own
+	leader, own := m.answers[node], m.condition.Digest.Comparison
+	return own != 0 && !m.condition.Digesting && leader.Digest.Comparison != own
 }
 
 func (c *rowCheck) anyUncompared(now time.Duration) bool {
@@ -134,11 +137,11 @@ func (c *rowCheck) anyUncompared(now time.Duration) bool {
 	return found
 }
 
-// roundAwaited reports whether another member has finished no round since it started, and so may not be ready.
-func (c *rowCheck) roundAwaited(now time.Duration) bool {
+// comparisonAwaited reports whether another member has finished no comparison since it started, and so may not be ready.
+func (c *rowCheck) comparisonAwaited(now time.Duration) bool {
 	m := c.member
 	return slices.ContainsFunc(m.known.Seats[:], func(s seat) bool {
-		return s.Node != m.name() && m.seated(now, s.Node) && m.answers[s.Node].Digest.Round == 0
+		return s.Node != m.name() && m.seated(now, s.Node) && m.answers[s.Node].Digest.Comparison == 0
 	})
 }
 
@@ -148,7 +151,7 @@ type digestVotes struct {
 	vouched bool
 	// agreed: one agrees, whether or not.
 	agreed bool
-	// awaited: one that is up has no digest of the round.
+	// awaited: one that is up has no digest of the comparison.
 	awaited   bool
 	differing []string
 	// absent names those that differed when they were last up.
@@ -163,7 +166,7 @@ func (c *rowCheck) gatherDigestVotes(now time.Duration) (v digestVotes) {
 		case s.Voter && !m.up(now, s.Node) && slices.Contains(m.disagreeing, s.Node):
 			v.absent = append(v.absent, s.Node)
 		case !s.Voter || !m.up(now, s.Node) || a.ID != s.ID:
-		case a.Digest.Round != own.Round:
+		case a.Digest.Comparison != own.Comparison:
 			v.awaited = true
 		case a.Digest != own:
 			v.differing = append(v.differing, s.Node)
@@ -190,18 +193,18 @@ func (c *rowCheck) majority(nodes []string) bool {
 // judge holds the member's last digest against those of the other voters.
 func (c *rowCheck) judge(now time.Duration) {
 	m := c.member
-	round := m.condition.Digest.Round
-	if round == 0 {
+	comparison := m.condition.Digest.Comparison
+	if comparison == 0 {
 		return
 	}
 	wasUnverified := c.unverified()
 	switch v := c.gatherDigestVotes(now); {
 	case v.vouched:
 		m.disagreeing, c.loaded = nil, false
-		c.endAudit(round, m.machine.Audit)
+		c.endAudit(comparison, m.machine.Audit)
 	case c.majority(v.differing) && m.saving: // a later answer will call again
 	case c.majority(v.differing):
-		m.outvotedIn, m.outvoted, m.outvotedAt, m.disagreeing = round, m.outvoted+1, now, nil
+		m.outvotedIn, m.outvoted, m.outvotedAt, m.disagreeing = comparison, m.outvoted+1, now, nil
 		m.auditWanted = true // for when it leads again
 		m.quarantine(fmt.Sprintf("its rows differ from those of %s, which agree", list(v.differing)), true, m.last.Index)
 	case !v.awaited:
@@ -211,17 +214,17 @@ func (c *rowCheck) judge(now time.Duration) {
 		m.disagreeing = append(v.differing, v.absent...)
 		// After an override the only other rows may be a copy of these, and nothing better is to be had.
 		c.loaded = c.loaded && !(v.agreed && m.disagreeing == nil)
-		c.endAudit(round, func() {})
+		c.endAudit(comparison, func() {})
 	}
 	if m.leadership != nil && c.unverified() != wasUnverified {
 		c.tellUnverified()
 	}
 }
 
-// endAudit runs outcome on the machine's lane, if an audit was waiting for this round.
-func (c *rowCheck) endAudit(round uint64, outcome func()) {
+// endAudit runs outcome on the machine's lane, if an audit was waiting for this comparison.
+func (c *rowCheck) endAudit(comparison uint64, outcome func()) {
 	m := c.member
-	if r := m.leadership; r != nil && r.auditAfter == round {
+	if r := m.leadership; r != nil && r.auditAfter == comparison {
 		r.auditAfter, r.auditPatience, m.auditWanted = 0, 0, false
 		m.onMachine(func(time.Duration) { outcome() }, nil)
 	}

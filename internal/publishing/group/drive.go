@@ -11,7 +11,7 @@ import (
 
 func (m *member) receive(now time.Duration, from string, envelope Message) {
 	message := envelope.raft
-	if m.phase != running || m.admission == silent || m.node.rounds.urgent || message.GetTo() != m.id {
+	if m.phase != running || m.admission == silent || m.node.cycles.urgent || message.GetTo() != m.id {
 		return
 	}
 	if !m.proof.mayHear(now, from, envelope) || !m.screen(now, from, message) {

@@ -177,7 +177,7 @@ func (g *group) resume(c bootstrap, log map[int]*wal.Group, saved imageHeader) {
 		g.giveUpWithLog(why, g.orphanOf(log, saved, g.node.log.Read, true), loaded)
 		return
 	}
-	g.node.rounds.grow(s.entries)
+	g.node.cycles.grow(s.entries)
 	m := g.newMember(c, s, stored.State)
 	w := m.startFrom(saved)
 	m.replayTo = m.hard.Commit

@@ -217,19 +217,19 @@ func (w *watcher) queued(term uint64, work func(time.Duration)) func(time.Durati
 func (w *watcher) Poll(now time.Duration) group.Condition {
 	condition := w.Ledger.Poll(now)
 	condition.Warm, condition.Reach = condition.Warm && !w.process.cold, w.process.reach
-	if p := w.process; p.firstRoundNeverEnds && condition.Digest.Round != 0 {
+	if p := w.process; p.firstRoundNeverEnds && condition.Digest.Comparison != 0 {
 		if p.firstRound == 0 {
-			p.firstRound = condition.Digest.Round
+			p.firstRound = condition.Digest.Comparison
 		}
-		if condition.Digest.Round == p.firstRound {
+		if condition.Digest.Comparison == p.firstRound {
 			condition.Digest, condition.Digesting = group.Digest{}, true
 		}
 	}
-	if p := w.process; p.sitsOutAfter.Round != 0 && condition.Digest.Round != p.sitsOutAfter.Round {
+	if p := w.process; p.sitsOutAfter.Comparison != 0 && condition.Digest.Comparison != p.sitsOutAfter.Comparison {
 		if p.satOut == 0 {
-			p.satOut = condition.Digest.Round
+			p.satOut = condition.Digest.Comparison
 		}
-		if condition.Digest.Round == p.satOut {
+		if condition.Digest.Comparison == p.satOut {
 			condition.Digest = p.sitsOutAfter
 		}
 	}

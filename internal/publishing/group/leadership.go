@@ -44,12 +44,12 @@ type leadership struct {
 	aloneAt time.Duration
 	// awaitHeirUntil is the end of the last stretch in which it held proposals back for a member that was behind.
 	awaitHeirUntil time.Duration
-	// compareAt is the earliest time for the next round of digests, and auditAfter the round that an audit waits for.
+	// compareAt is the earliest time for the next comparison of digests, and auditAfter the comparison that an audit waits for.
 	compareAt time.Duration
 	// recompareAt is when a dispute calls for another.
 	recompareAt time.Duration
 	auditAfter  uint64
-	// auditPatience is how much longer than disputePause the audit waits for that round's digests.
+	// auditPatience is how much longer than disputePause the audit waits for that comparison's digests.
 	auditPatience time.Duration
 	// overrides are the entries that recordOverrides has proposed, the last of them at index lastOverride.
 	overrides    [][]byte

@@ -63,7 +63,7 @@ type member struct {
 	saved uint64
 	// replayTo is what its log had committed when the node started.
 	replayTo uint64
-	// uncopiedAfter is what handed was when a round last had no room to copy the entries after it.
+	// uncopiedAfter is what handed was when a cycle last had no room to copy the entries after it.
 	uncopiedAfter position
 	// ledAt is the last tick at which it knew of a leader, or zero.
 	ledAt time.Duration
@@ -185,7 +185,7 @@ func (m *member) poll(now time.Duration) {
 	m.polling = true
 	// A note speaks for one leadership, and must not reach the log in a later one.
 	leadership := m.leadership
-	hurry := leadership != nil && m.condition.Digesting && m.rowCheck.roundAwaited(now)
+	hurry := leadership != nil && m.condition.Digesting && m.rowCheck.comparisonAwaited(now)
 	asOf := m.confirmations.takeUntold()
 	var condition Condition
 	m.onMachine(func(now time.Duration) {

@@ -91,11 +91,11 @@ type answer struct {
 	Survivor bool `json:",omitempty"`
 	// Unfit says that the node should not lead this group if another can.
 	Unfit bool `json:",omitempty"`
-	// Digest is the member's last. Uncompared says that it has none, and is ready for a round.
+	// Digest is the member's last. Uncompared says that it has none, and is ready for a comparison.
 	Digest     Digest
 	Uncompared bool
 	CopiedFrom string
-	// OutvotedIn is the last round that found the node's rows wrong.
+	// OutvotedIn is the last comparison that found the node's rows wrong.
 	OutvotedIn uint64
 	// Override is an entry for the leader to propose, and Recorded lists those that a leader has committed.
 	Override []byte   `json:",omitempty"`

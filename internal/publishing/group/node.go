@@ -29,7 +29,7 @@ type Node struct {
 	writing bool
 	// gathering is set during Together.
 	gathering bool
-	rounds    rounds
+	cycles    cycles
 	rhythm    rhythm
 	// queuedAt is the first tick that found queued not empty, and writingSince the same for the writes under way.
 	queuedAt, writingSince time.Duration
@@ -71,12 +71,12 @@ func Open(now time.Duration, options Options) (*Node, error) {
 	n := &Node{options: options, start: options.Random.Uint64(), log: log}
 	n.SetNodes(options.Nodes)
 	n.toldFitness, n.othersFitness = map[string]*fitness.Report{}, map[string]heardFitness{}
-	n.rounds = rounds{segment: contents.Segment, began: now, ended: now, urgent: contents.NearlyFull, free: freeOrAmple(options.Folder)}
+	n.cycles = cycles{segment: contents.Segment, began: now, ended: now, urgent: contents.NearlyFull, free: freeOrAmple(options.Folder)}
 	damagedBytes, err := wal.DamagedBytes(options.Folder)
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	n.damagedLogInTheWay = damagedBytes > n.rounds.free/damagedLogParts
+	n.damagedLogInTheWay = damagedBytes > n.cycles.free/damagedLogParts
 	if contents.NearlyFull {
 		options.Log.Warn("the disk is nearly full, so this node will take part only once it has cut its log: give it more room")
 	}
@@ -124,7 +124,7 @@ func (n *Node) Tick(now time.Duration) {
 		g.tick(now)
 	}
 	n.releaseDamagedLog()
-	n.maybeStartRound(now)
+	n.maybeStartCycle(now)
 	n.dateWrites(now)
 }
 
@@ -236,7 +236,7 @@ func (n *Node) run(lane Lane, work func(now time.Duration) error, then func(now 
 // write calls then once w, and every write before it, is durable.
 func (n *Node) write(w *wal.Write, then func(now time.Duration, stored []wal.Entry)) {
 	n.queued = append(n.queued, queuedWrite{w, then})
-	n.rounds.unwritten += entryBytes(w)
+	n.cycles.unwritten += entryBytes(w)
 	n.flush()
 }
 
@@ -245,8 +245,8 @@ func (n *Node) flush() {
 		return
 	}
 	queued := n.queued
-	if n.rounds.copyDue {
-		n.rounds.copyDue = false
+	if n.cycles.copyDue {
+		n.cycles.copyDue = false
 		queued = append(n.copyUnapplied(), queued...)
 	}
 	n.queued, n.writing = nil, true
@@ -266,13 +266,13 @@ func (n *Node) flush() {
 		free = freeOrAmple(n.options.Folder)
 		return err
 	}, func(now time.Duration) {
-		n.rounds.free = free
+		n.cycles.free = free
 		for _, q := range queued {
-			n.rounds.unwritten -= entryBytes(q.write)
+			n.cycles.unwritten -= entryBytes(q.write)
 			var entries []wal.Entry
 			if q.write != nil {
 				entries, stored = stored[0], stored[1:]
-				n.rounds.grow(entries[len(q.write.Again):])
+				n.cycles.grow(entries[len(q.write.Again):])
 			}
 			q.then(now, entries)
 		}

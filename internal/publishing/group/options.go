@@ -150,9 +150,9 @@ type Machine interface {
 	// Poll is called about once a tick.
 	Poll(now time.Duration) Condition
 	// BeginDigest returns an entry that has every member digest its state. The
-	// leader's notes carry the round on, and each Condition shows how it ended.
-	BeginDigest(round uint64) (entry []byte)
-	// HurryDigest says that a member is waiting for the running round to end.
+	// leader's notes carry the comparison on, and each Condition shows how it ended.
+	BeginDigest(comparison uint64) (entry []byte)
+	// HurryDigest says that a member is waiting for the running comparison to end.
 	HurryDigest()
 	// Audit says that another member has the same state, so copies may be repaired from it.
 	Audit()
@@ -183,7 +183,7 @@ type Landmark struct {
 type Condition struct {
 	// Notes are entries that a leader wants proposed. They may be lost.
 	Notes [][]byte
-	// Digest is from the last round finished since the state was loaded. Digesting says that one is running.
+	// Digest is from the last comparison finished since the state was loaded. Digesting says that one is running.
 	Digest    Digest
 	Digesting bool
 	// Landmark is that of the last entry applied.
@@ -198,7 +198,7 @@ type Condition struct {
 	Unsaved, Held int64
 	// Rows leaves out the Tombstones, whose memory is freed only once a checkpoint covers them.
 	Rows, Tombstones int
-	// TagBytes is what an image takes beyond Held for the tags of past landmarks. It counts for room, but does not space the rounds out.
+	// TagBytes is what an image takes beyond Held for the tags of past landmarks. It counts for room, but does not space the checkpoints out.
 	TagBytes int64
 }
 

@@ -170,7 +170,7 @@ func (g *group) giveUpWithLog(why string, log orphanLog, loaded bool) {
 	})
 }
 
-// orphanInMemory reads a stopped member's log at once, since a round that is running may trim it.
+// orphanInMemory reads a stopped member's log at once, since a cycle that is running may trim it.
 func (m *member) orphanInMemory() orphanLog {
 	data := map[uint64][]byte{}
 	for i, e := range m.storage.entries {

@@ -18,7 +18,7 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
-// leastGrowthParts: however short of room a node is, its log may grow by one such part of the usual between two rounds.
+// leastGrowthParts: however short of room a node is, its log may grow by one such part of the usual between two cycles.
 const leastGrowthParts = 8
 
 // damagedLogParts: a damaged log is kept for people to study only if it takes at most one such part of the free room.
@@ -34,7 +34,7 @@ const damagedLogParts = 4
 // is a member's storage the end of its log, so that the copy undoes no other write.
 func (n *Node) copyUnapplied() (writes []queuedWrite) {
 	needed, _ := n.Room()
-	room := max(n.rounds.free-n.rounds.unwritten-needed, 0) + n.options.CheckpointBytes
+	room := max(n.cycles.free-n.cycles.unwritten-needed, 0) + n.options.CheckpointBytes
 	for _, g := range n.groups {
 		m := g.member
 		if m == nil {
@@ -51,7 +51,7 @@ func (n *Node) copyUnapplied() (writes []queuedWrite) {
 		}
 		if bytes > room && m.uncopiedAfter != m.handed {
 			m.uncopiedAfter = m.handed
-			continue // unless the member is stuck, the next round will find them applied
+			continue // unless the member is stuck, the next cycle will find them applied
 		}
 		room -= bytes
 		again := &wal.Write{Group: m.number, Again: slices.Clone(s.entries[first:])}
@@ -71,24 +71,24 @@ func (m *member) farFromApplied() bool {
 	return bytes > farBytes
 }
 
-// logNeedsCutting reports whether the log is about to take the room that a round needs. A round then begins, and the node takes
+// logNeedsCutting reports whether the log is about to take the room that a cycle needs. A cycle then begins, and the node takes
 // no entries, as leader or follower, until it has cut the log. That slows the trainers, where a full disk would stop the node.
 //
-// The log may always grow a little between two rounds. Otherwise a disk that something else has filled would hold the groups up for good.
+// The log may always grow a little between two cycles. Otherwise a disk that something else has filled would hold the groups up for good.
 func (n *Node) logNeedsCutting() bool {
-	usual := n.roundBytes()
-	hasGrown := n.rounds.grown+n.rounds.unwritten > usual/leastGrowthParts
-	wasLate := n.rounds.running && n.rounds.kept > usual+usual/leastGrowthParts
+	usual := n.cycleBytes()
+	hasGrown := n.cycles.grown+n.cycles.unwritten > usual/leastGrowthParts
+	wasLate := n.cycles.running && n.cycles.kept > usual+usual/leastGrowthParts
 	return (hasGrown || wasLate) && n.shortOfRoom()
 }
 
 func (n *Node) shortOfRoom() bool {
 	needed, _ := n.Room()
-	return n.rounds.free-n.rounds.unwritten < needed
+	return n.cycles.free-n.cycles.unwritten < needed
 }
 
 // Room returns how much of its disk the node must keep free, and how many bytes its groups hold. That allows for each checkpoint
-// that is written beside its old one, for rows and tags that none has yet, for the log's least growth before and during a round, and for two entries on top of that.
+// that is written beside its old one, for rows and tags that none has yet, for the log's least growth before and during a cycle, and for two entries on top of that.
 // An Image must leave out whatever can be recomputed rather than take any of it.
 func (n *Node) Room() (needed, held int64) {
 	var largest, extra int64
@@ -102,10 +102,10 @@ func (n *Node) Room() (needed, held int64) {
 			extra += max(image-g.savedBytes, 0)
 		}
 	}
-	return largest + extra + 2*n.roundBytes()/leastGrowthParts + 2*n.options.CheckpointBytes, held
+	return largest + extra + 2*n.cycleBytes()/leastGrowthParts + 2*n.options.CheckpointBytes, held
 }
 
-// holdsUpCut reports whether a round that began now would leave the log uncut for this member's sake, where a later one will not.
+// holdsUpCut reports whether a cycle that began now would leave the log uncut for this member's sake, where a later one will not.
 func (m *member) holdsUpCut() bool {
 	isReplaying := m.handed.Index < min(m.replayTo, m.hard.Commit)
 	return isReplaying || (m.phase == fetching || m.farFromApplied()) && m.node.shortOfRoom()
@@ -128,7 +128,7 @@ func (n *Node) spareForFetch() int64 {
 		}
 	}
 	needed, _ := n.Room()
-	return max(n.rounds.free-n.rounds.unwritten-needed, 0) / 2 / max(seated, 1)
+	return max(n.cycles.free-n.cycles.unwritten-needed, 0) / 2 / max(seated, 1)
 }
 
 // releaseDamagedLog empties one that is in the way, once every group has set aside the rows in it, and the new log says so.
@@ -171,7 +171,7 @@ func freeOrAmple(folder disk.FS) int64 {
 	return free
 }
 
-// openLog opens a node's log. A round needs room for a new segment and a new checkpoint before it frees any,
+// openLog opens a node's log. A cycle needs room for a new segment and a new checkpoint before it frees any,
 // so on a disk that is nearly full, what the checkpoints already cover is deleted first.
 func openLog(folder disk.FS) (*wal.Log, wal.Contents, error) {
 	if err := removeUnfinishedCheckpoints(folder); err != nil {

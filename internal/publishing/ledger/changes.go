@@ -32,7 +32,7 @@ type changes struct {
 	// These two are from before there were receipts; see older_imports.go.
 	Fillings         []olderFilling `json:",omitempty"`
 	OlderCompletions row.Version    `json:",omitempty"`
-	// ComparedFrom is above every version that a member may have guessed; see changes_digest.go. It is zero until the first round.
+	// ComparedFrom is above every version that a member may have guessed; see changes_digest.go. It is zero until the first comparison.
 	ComparedFrom row.Version `json:",omitempty"`
 }
 

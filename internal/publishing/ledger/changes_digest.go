@@ -1,8 +1,8 @@
 package ledger
 
 // Members that loaded older images have guessed parts of their changes, each as of its own checkpoint. So sound members can differ in them.
-// But every guess is a version from before the first round that compares them, and a later entry only copies such a version, or replaces it.
-// The digest therefore takes all versions from before that round for the same.
+// But every guess is a version from before the first comparison that compares them, and a later entry only copies such a version, or replaces it.
+// The digest therefore takes all versions from before that comparison for the same.
 
 import (
 	"encoding/json"
@@ -15,8 +15,8 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// afterRoundBegins must be applied by every member, also by one that sits the round out.
-func (c changes) afterRoundBegins(last row.Version) changes {
+// afterComparisonBegins must be applied by every member, also by one that sits the comparison out.
+func (c changes) afterComparisonBegins(last row.Version) changes {
 	if c.ComparedFrom == 0 {
 		c.ComparedFrom = last + 1
 	}

@@ -109,7 +109,7 @@ func TestADigestThatIsReadInPiecesIsThatOfAnEarlierFreshet(t *testing.T) {
 		case 2:
 			f.applyAll(f.BeginDigest(8))
 		}
-		for polls := 0; f.Poll(0).Digest.Round == 0 && polls < 100; polls++ {
+		for polls := 0; f.Poll(0).Digest.Comparison == 0 && polls < 100; polls++ {
 			publish(wide)
 		}
 		if got := f.Poll(0).Digest; got != want || !fellBehind {
@@ -137,7 +137,7 @@ func TestLayersWithChosenIDsMakeNoLongStepOfADigest(t *testing.T) {
 	for _, held := range f.copies {
 		want.Sum += held.Digest(row.Range{})
 	}
-	for f.running.Round != 0 {
+	for f.running.Comparison != 0 {
 		held, layers, bytes := f.copies[f.at].Partition.Rows.Table(dense), 0, 0
 		for slot := range held.Scan(f.keys.Keys()) {
 			layers, bytes = layers+1, bytes+len(held.Row(slot).Value)

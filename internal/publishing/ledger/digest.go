@@ -21,16 +21,16 @@ const (
 	maxRangeBits = 40
 	// urgentSteps is how many steps are taken in a tick while the regions or a member wait for the result.
 	urgentSteps = 8
-	// withWriters ends the entry that begins a round in which the writers count too. Older logs have rounds without it.
+	// withWriters ends the entry that begins a comparison in which the writers count too. Older logs have comparisons without it.
 	withWriters = 1
-	// withClocks takes its place in a round in which clocksDigest counts as well.
+	// withClocks takes its place in a comparison in which clocksDigest counts as well.
 	withClocks = 2
-	// withChanges takes its place in a round in which changes.digest counts as well.
+	// withChanges takes its place in a comparison in which changes.digest counts as well.
 	withChanges = 3
 )
 
 // digesting is the ledger's part in a comparison of the members. One entry begins
-// a round, and each later step digests the next range of keys. Every member applies
+// a comparison, and each later step digests the next range of keys. Every member applies
 // the same entries, so all digest each range at the same point of the log, whichever
 // steps were lost or repeated on their way into it.
 //
@@ -39,12 +39,12 @@ const (
 //
 // Invariant: the running sum, plus the digest of the owed keys as they are now, is the sum of all due ranges as each was at its step.
 //
-// None of this is saved: a member that loads an image sits out the round.
+// None of this is saved: a member that loads an image sits out the comparison.
 type digesting struct {
 	// exact says that the rows are just what the applied entries made them. An image may
 	// be ahead of its place in the log, and only a confirmation shows that replay has passed it.
 	exact bool
-	// running is zero between rounds. It goes on with the keys of copies[at].
+	// running is zero between comparisons. It goes on with the keys of copies[at].
 	running group.Digest
 	at      int
 	keys    row.Span
@@ -52,20 +52,20 @@ type digesting struct {
 	dueAt   int
 	due     row.Range
 	stepped bool
-	// hurried says that a member is waiting for the running round. It decides only how many steps a leader proposes.
+	// hurried says that a member is waiting for the running comparison. It decides only how many steps a leader proposes.
 	hurried bool
-	// finished is the last round to have covered every key.
+	// finished is the last comparison to have covered every key.
 	finished group.Digest
 }
 
 // BeginDigest is part of group.Machine.
-func (l *Ledger) BeginDigest(round uint64) []byte {
+func (l *Ledger) BeginDigest(comparison uint64) []byte {
 	var largest int64
 	for _, held := range l.copies {
 		_, bytes := held.Unsaved()
 		largest = max(largest, bytes)
 	}
-	data := binary.LittleEndian.AppendUint64([]byte{entry.KindBeginDigest}, round)
+	data := binary.LittleEndian.AppendUint64([]byte{entry.KindBeginDigest}, comparison)
 	return append(data, byte(row.RangeBits(int(largest), stepBytes)), withChanges)
 }
 
@@ -74,14 +74,14 @@ func (l *Ledger) beginDigest(body []byte) error {
 		return entry.ErrMalformed
 	}
 	if l.dueAt == len(l.copies) {
-		l.catchUpDigest() // or a member that is slower than its leader might never finish a round
+		l.catchUpDigest() // or a member that is slower than its leader might never finish a comparison
 	}
 	comparesChanges := len(body) == 10 && body[9] >= withChanges
 	if comparesChanges {
-		l.setChanges(l.changes.afterRoundBegins(l.version))
+		l.setChanges(l.changes.afterComparisonBegins(l.version))
 	}
 	if l.exact {
-		l.running = group.Digest{Round: binary.LittleEndian.Uint64(body), Sum: uint64(l.version)}
+		l.running = group.Digest{Comparison: binary.LittleEndian.Uint64(body), Sum: uint64(l.version)}
 		if len(body) == 10 && body[9] >= withWriters {
 			l.running.Sum += l.writers.digest() + l.currentRollbacks().digest()
 		}
@@ -114,7 +114,7 @@ func (l *Ledger) clocksDigest() uint64 {
 // HurryDigest is part of group.Machine.
 func (l *Ledger) HurryDigest() { l.hurried = true }
 
-// nextSteps returns the entries with which a leader carries a round on for one tick.
+// nextSteps returns the entries with which a leader carries a comparison on for one tick.
 func (l *Ledger) nextSteps() [][]byte {
 	steps := [][]byte{{entry.KindStepDigest}}
 	if l.hurried || l.Unverified() {
@@ -124,7 +124,7 @@ func (l *Ledger) nextSteps() [][]byte {
 }
 
 func (l *Ledger) stepDigest() {
-	if l.running.Round == 0 {
+	if l.running.Comparison == 0 {
 		return
 	}
 	if l.dueAt < len(l.copies) {
@@ -136,10 +136,10 @@ func (l *Ledger) stepDigest() {
 	l.readPiece()
 }
 
-// owes reports whether a key's turn has come in the running round, and it has not been read.
+// owes reports whether a key's turn has come in the running comparison, and it has not been read.
 func (l *Ledger) owes(at int, key row.Key) bool {
 	firstNotDue, _ := l.due.Keys()
-	return l.running.Round != 0 && (at > l.at || at == l.at && key >= l.keys.First) && (at < l.dueAt || at == l.dueAt && key < firstNotDue)
+	return l.running.Comparison != 0 && (at > l.at || at == l.at && key >= l.keys.First) && (at < l.dueAt || at == l.dueAt && key < firstNotDue)
 }
 
 func (l *Ledger) behind() bool { return l.owes(l.at, l.keys.First) }

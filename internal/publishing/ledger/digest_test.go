@@ -35,14 +35,14 @@ func TestALedgerWhoseImageMayBeAheadSitsOutARound(t *testing.T) {
 	if err := restored.Load(0, &saved); err != nil {
 		t.Fatal(err)
 	}
-	if got := restored.digest(begin); got.Round != 0 {
+	if got := restored.digest(begin); got.Comparison != 0 {
 		t.Errorf("it digested a row from later in the log: %v, where others had %v", got, before)
 	}
 
 	restored.apply(stamp(1, 2), 2, nil)
 	restored.Confirm(0)
 	begin = original.BeginDigest(8)
-	if got, want := restored.digest(begin), original.digest(begin); got != want || got.Round != 8 {
+	if got, want := restored.digest(begin), original.digest(begin); got != want || got.Comparison != 8 {
 		t.Errorf("after replay it has %v, and the other %v", got, want)
 	}
 }

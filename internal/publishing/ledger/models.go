@@ -78,7 +78,7 @@ func (l *Ledger) holdModel(now time.Duration, model partition.Model) []*exporter
 func (l *Ledger) followModels(now time.Duration, recorded *catalog.Catalog) {
 	for _, model := range recorded.ModelNames() {
 		if !slices.Contains(l.models, model) {
-			l.catchUpDigest() // so that all members have either ended the round, or go on into the new copies
+			l.catchUpDigest() // so that all members have either ended the comparison, or go on into the new copies
 			for _, held := range l.holdModel(now, model) {
 				l.bringUpToDate(now, held)
 			}

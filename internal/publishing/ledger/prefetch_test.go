@@ -45,7 +45,7 @@ func TestMergedPartsOfAnySizeDoWhatTheyWouldAlone(t *testing.T) {
 	together.Confirm(0)
 	alone.Confirm(0)
 	begin := alone.BeginDigest(7)
-	if got, want := together.digest(begin), alone.digest(begin); got != want || got.Round != 7 {
+	if got, want := together.digest(begin), alone.digest(begin); got != want || got.Comparison != 7 {
 		t.Errorf("the rows have the digest %v, and %v when each part is applied alone", got, want)
 	}
 }

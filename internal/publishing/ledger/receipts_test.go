@@ -209,7 +209,7 @@ func TestAMemberThatLoadsAnImageAgreesOnTheTrainersOfADroppedTable(t *testing.T)
 	f.mustApply(CatalogEntry(opened), err)
 	dropped, err := opened.Edit(0, func(edit catalog.Edit) error { edit.ForgetTable("items"); return nil })
 	f.mustApply(CatalogEntry(dropped), err)
-	f.setChanges(f.changes.afterRoundBegins(f.version))
+	f.setChanges(f.changes.afterComparisonBegins(f.version))
 	if loaded := f.restored(f.backUp()); loaded.changes.digest() != f.changes.digest() {
 		t.Errorf("they differ: %#v and %#v", loaded.changes.Trainers, f.changes.Trainers)
 	}

@@ -32,7 +32,7 @@ func TestALargeNodeSavesInOnlySomeRoundsAndStillCutsItsLog(t *testing.T) {
 			return ""
 		})
 		if saves < 10 || saves > 25 {
-			w.violate("it saved %d times in %d rounds", saves, cuts)
+			w.violate("it saved %d times in %d cycles", saves, cuts)
 		}
 		m.stop(0)
 	})
