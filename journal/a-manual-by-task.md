@@ -44,7 +44,7 @@ The steps for Kubernetes, systemd, upgrades, `ttl` and a change of shards were n
 | | | removing a host's outdated file | `Cache.RemoveOutdated` |
 | history | see below | the row that lists all of a tower's layouts | `allLayoutsID` |
 
-**Left for later,** because the data path was being changed in these packages at the time:
+**Left for later,** because the data path was being changed in these packages at the time. [A second pass](vocabulary.md#a-second-pass-history-epoch-expiry-and-rounds) has since done most of it.
 
 | word | where | plan |
 |---|---|---|

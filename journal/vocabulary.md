@@ -75,3 +75,35 @@ What the first run got wrong:
 - "Set aside" does not show its tense. Four comments came out like "this start quarantine the log", and were found only by reading.
 - A phrase that was meant for a comment also matched the help of `freshet override`. The list of changed strings showed it.
 - Three new names were taken: `evict`, `publishTimeout`, and `admission` for a field.
+
+## A second pass: history, epoch, expiry and rounds
+
+These four words each still named three or more things in the Go code. They were renamed once the data path had settled.
+
+| word | what it still names | what it also named | which is now |
+|---|---|---|---|
+| history | the terms that a copy has followed | how often a receiver reads each row | `priority.ReadRates` |
+| | | the recent writes that steer a grid | `recentWrites` |
+| | | the old values for rollbacks, inside the origin node | `undoLog` |
+| | | a budget's past steps, and the span of a meter | `past`, `coverage` |
+| epoch | one opening of a writer | the time for which the intake gathers requests | interval |
+| | | a stretch of a relay's log | `fanout.Branch` |
+| | | the time between two corrections after a freeze | `freeze.Generation` |
+| expiry | a row's `ttl` | a request's time limit | deadline |
+| | | dropping old blocks, idle feeds and part of a layer | `trimOldBlocks`, `RemoveIdleRegions`, `FreeIfPassed` |
+| round | proposals that share an fsync | saving every group and cutting the log | cycle |
+| | | comparing the members' digests | comparison |
+| | | when the top-k policy selects rows | `TopKSchedule` |
+| | | sending raw rows in place of blocks | pass |
+
+The first plan was to rename `model/history` to `termlog`. That would have touched 18 packages, stored JSON keys and both protocols. Renaming the other meanings touched far less, and a log that has diverged is commonly said to have another history.
+
+**What still has two meanings,** because users or other nodes see the names:
+
+- `origin.history`, `ReadHistory` and the messages about rollbacks mean the undo log, while the messages about recoveries mean the terms. Comments beside those names use the word as they do.
+- The feed's field `wants_history` asks for read rates, and the intake's interval is the stage `epoch` in `freshet_publish_stage_seconds`.
+- A request's deadline is the API's field `expires`, so a request still "expires". So does a certificate.
+- `Digest.Comparison` is sent under the JSON key `Round`.
+- "Round" is also plain English for a turn of a loop, and for rounding. Tests kept their names, and the Python client and the lab were left as they were.
+
+As before, the rename was a script. Each changed file was compared with its old self, token by token, to list every changed string and every pair of names that had become one.

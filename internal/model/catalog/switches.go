@@ -35,7 +35,8 @@ type Switch struct {
 	Live string
 	// Versions is what Release.Later was when the region switched to Live.
 	Versions []row.Version `json:",omitempty"`
-	// Was has the release that a removed region served. It serves that again, and goes on to Next, if it is put back before the next promotion in all regions.
+	// Was is the release that was live in a region when it was removed. If the region is added again before the next
+	// promotion in all regions, that release becomes live there again, and Next still follows it.
 	Was string `json:",omitzero"`
 	// Next, if set, is to become live once the region has all of it.
 	Next string `json:",omitzero"`

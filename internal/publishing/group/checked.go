@@ -47,7 +47,8 @@ func (n *Node) CheckedByAllInReach(now time.Duration, group int) bool {
 	})
 }
 
-// CheckedByQuorum reports whether this node is checked, and another voter has lately said that it is too. The check then outlives a change of leader.
+// CheckedByQuorum reports whether two voters know that the log lost nothing when the group last stood still: this node,
+// and another that has lately said so. That knowledge then outlives a change of leader.
 func (n *Node) CheckedByQuorum(now time.Duration, group int) bool {
 	g := n.groups[group]
 	return g.vouches() && g.hearsCheckedVoter(now, "")

@@ -10,8 +10,8 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// ErrDisputed says that several nodes have some history, and no two of them have the same rows in it.
-var ErrDisputed = errors.New("the origin nodes' histories differ")
+// ErrDisputed says that several nodes' undo logs cover some changes, and no two of them have the same rows for those.
+var ErrDisputed = errors.New("no two origin nodes have kept the same old values")
 
 // ErrAlone comes with a page that only one node has.
 var ErrAlone = errors.New("only one origin node that answers has kept")
