@@ -17,20 +17,21 @@
 
 The first three exchange a clear refusal for a wrong model that is published in silence.
 
-**Fix.** Weights no longer leave a module with nothing.
+**Fix.** Weights now leave a module with a name, or with the promise of one.
 
-- A copy or a pickle of a module that has an id gets that id.
-- A module that has none yet gives a *promise* with each checkpoint, copy and pickle: the id that it will have if it ever draws one. Whoever receives the weights does not take it as its own, so two runs from one untrained checkpoint still differ.
+- A copy of a module that has an id gets that id.
+- A module that has none yet gives a *promise* with each checkpoint and copy: the id that it will have if it ever draws one. Whoever receives the weights does not take it as its own, so two runs from one untrained checkpoint still differ.
 - A mirror that closes with no step block, and whose weights no optimizer has stepped, has only passed them on. It records their promise at the origin, as a *source*. A checkpoint that is named so is accepted.
 - The next mirror of that table makes the origin forget the source, since it may train the weights into another run. The table then has only that mirror's id.
 
 The origin needed no change, since it keeps ids as opaque numbers. A mirror that has a source sends two more requests when it closes. The README's loop has none.
 
-**What it costs.** Checkpoints and pickles of a model that was never loaded now have a random number, even before its first step, so equal weights may differ in their bytes. A pickle that is read without `freshet.torch` keeps it as an attribute. A run that changes the weights of an untrained checkpoint by hand, with no optimizer and no step block, passes for a mirror that has only passed them on, as a moving average must. It then shares the id of the run that saved that checkpoint.
+**What it costs.** Checkpoints of a model that was never loaded now have a random number, even before its first step, so equal weights may differ in their bytes. A run that changes the weights of an untrained checkpoint by hand, with no optimizer and no step block, passes for a mirror that has only passed them on, as a moving average must. It then shares the id of the run that saved that checkpoint.
 
 **What remains.** These are still refused, and the changelog has the remedy.
 
 - The live weights were read by `copy_` or `from_pretrained`, and trained with no mirror. Another run reads its first weights in the same ways, and a bare tensor says nothing of where it came from.
+- The model was pickled whole, and trained with no mirror. Pickles carried the id at first, which broke `test_a_model_that_is_saved_between_two_steps_holds_nothing_of_the_mirror`. So this is a choice.
 - The mirror that passed the weights on was killed before it closed. Until then it might have begun to train them.
 
-**Tests.** Both cases of `test_a_checkpoint_is_accepted_though_its_run_was_first_published_without_a_name` were expected failures. The tests of a frozen table and of a pickled model failed first too. `test_a_run_that_has_gone_on_from_an_untrained_checkpoint_is_not_the_one_that_saved_it` and `test_an_unnamed_copy_lets_in_no_other_run_of_its_seed` pass before and after. `test_a_checkpoint_is_accepted_though_it_was_trained_with_no_mirror_after_a_load_by_hand` is expected to fail.
+**Tests.** Both cases of `test_a_checkpoint_is_accepted_though_its_run_was_first_published_without_a_name` were expected failures. The test of a frozen table failed first too, and so did that of a copied model, in its form with a pickle. `test_a_run_that_has_gone_on_from_an_untrained_checkpoint_is_not_the_one_that_saved_it` and `test_an_unnamed_copy_lets_in_no_other_run_of_its_seed` pass before and after. `test_a_checkpoint_is_accepted_though_it_was_trained_with_no_mirror_after_a_load_by_hand` is expected to fail.

@@ -3,7 +3,6 @@
 import contextlib
 import copy
 import io
-import pickle
 
 import numpy as np
 import pytest
@@ -419,10 +418,10 @@ def test_a_checkpoint_is_accepted_though_its_moving_average_was_published_first(
     restarted_from(publisher, trainer.state_dict()).run()
 
 
-def test_a_pickled_model_keeps_its_run_and_gains_no_attribute(publisher):
+def test_a_copied_model_keeps_its_run_and_gains_no_attribute(publisher):
     live, offline = Trainer(publisher, 1), Trainer(publisher, 3)
     live.run(10, other_run="replace")
-    offline.users, offline.tower = pickle.loads(pickle.dumps((live.users, live.tower)))
+    offline.users, offline.tower = copy.deepcopy((live.users, live.tower))
     assert vars(offline.users).keys() == vars(live.users).keys()
     offline.optimizer = optim.SGD(offline.parameters(), lr=0.01)
     offline.train_for(5)

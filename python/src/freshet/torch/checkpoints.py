@@ -5,6 +5,7 @@ target network gets its first, random weights.
 """
 
 import functools
+import sys
 import weakref
 from collections.abc import Iterable, Mapping
 from typing import Any
@@ -15,7 +16,7 @@ from torch import nn
 from freshet.torch.runs import names_of, note_copy, note_load, note_save
 from freshet.torch.writes import is_plain, writes_to
 
-#: The key of a module's run in the state of its copy or pickle. It is no attribute where this module is imported.
+#: The key of a module's run in the state that its copy is made from.
 _NAMES = "_freshet_names"
 #: By id, since a module may define its own equality.
 _loaded: "weakref.WeakValueDictionary[int, nn.Module]" = weakref.WeakValueDictionary()
@@ -87,6 +88,7 @@ def _listen() -> None:
 
 
 def _listen_to_copies() -> None:
+    """Only the copy module is given the names, since a pickle must hold nothing of Freshet's."""
     get_state, set_state = nn.Module.__getstate__, nn.Module.__setstate__
 
     @functools.wraps(get_state)
@@ -94,7 +96,8 @@ def _listen_to_copies() -> None:
         state = get_state(module)  # type: ignore[no-untyped-call]
         if "_parameters" not in state or torch.compiler.is_dynamo_compiling():
             return state
-        names = names_of(module, is_loaded=id(module) in _loaded)
+        is_for_a_copy = sys._getframe(1).f_globals.get("__name__") == "copy"
+        names = names_of(module, is_loaded=id(module) in _loaded) if is_for_a_copy else {}
         return state | {_NAMES: names} if names else state
 
     @functools.wraps(set_state)

@@ -6,7 +6,7 @@ and loads with weights_only are as before. A checkpoint without it names no run,
 A module gets its id from a checkpoint or from a mirror. If it has neither, and has been trained from scratch where no
 mirror can have followed it, it draws one when it is saved.
 
-Its weights may leave it before that, in an untrained checkpoint, a copy or a pickle. They then carry a promise: the id
+Its weights may leave it before that, in an untrained checkpoint or in a copy. They then carry a promise: the id
 that the module will have if it ever draws one. A promise refuses nothing, and is nobody else's id. But a mirror that
 has only passed such weights on records it, so that the module's later checkpoints are known.
 
