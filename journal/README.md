@@ -148,6 +148,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Testing the epochs, queues and readers' limits](testing-the-queues-and-epochs.md)
 - [An overloaded origin takes rows last](taking-rows-last.md)
 - [An origin that does not collapse](an-origin-that-does-not-collapse.md)
+- [How much a leader may have in flight](appends-in-flight.md)
 - [Slow machines among many](slow-machines-among-many.md)
 - [Remembering slow machines](remembering-slow-machines.md)
 - [A thousand tables, and a relay's restart](many-tables-and-quick-restarts.md)
@@ -161,6 +162,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Packed entries](packed-entries.md)
 - [Coding a block once for all regions](shared-blocks.md)
 - [Getting back onto shared blocks](getting-back-onto-shared-blocks.md)
+- [Slack among many senders](slack-among-many-senders.md)
 - [Entries that give way](entries-that-give-way.md)
 - [The client waits 20 ms, unless every host is slow](when-a-host-stalls.md)
 - [An overload of lookups ends when its cause does](overload-ends-with-its-cause.md)
@@ -192,6 +194,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Separate machines](separate-machines.md)
 - [Three million rows a second](three-million-rows.md)
 - [Toward the full rate](the-full-rate.md)
+- [Where the time goes](where-the-time-goes.md)
 - [A scenario of a thousand trainers](a-scenario-of-a-thousand-trainers.md)
 - [A slice that keeps time](a-slice-that-keeps-time.md)
 - [A lab that goes first](a-lab-that-goes-first.md)
@@ -215,6 +218,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Images, and fills that resume](images-and-fills-that-resume.md)
 - [A fill's tail, and where a shard's recoveries spent their time](a-fills-tail.md)
 - [Getting back to the log on four cores](back-to-the-log.md)
+- [A relay whose machine is robbed](a-robbed-relay.md)
 - [Surveying a table in the order of its memory](surveying-by-slot.md)
 - [A benchmark in the shape of one shard](the-shard-benchmark.md), with the figures that later work is measured against
 - [The same TLS and shards for Redis and Valkey](a-fair-peer.md)
