@@ -12,10 +12,11 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
-func withoutProgress(encoded []byte) []byte {
+// without returns a frame less the messages that have one kind of body.
+func without[Body any](encoded []byte, body func(*wire.Message) *Body) []byte {
 	var frame wire.Frame
 	_ = proto.Unmarshal(encoded, &frame) // it has just been made
-	frame.Messages = slices.DeleteFunc(frame.Messages, func(message *wire.Message) bool { return message.GetProgress() != nil })
+	frame.Messages = slices.DeleteFunc(frame.Messages, func(message *wire.Message) bool { return body(message) != nil })
 	encoded, _ = proto.Marshal(&frame)
 	return encoded
 }

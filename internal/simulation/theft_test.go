@@ -65,3 +65,61 @@ func TestARelayThatLagsBehindItsSiblingDoesNotTakeItsImportBack(t *testing.T) {
 		w.fatalf("it has not got its work back")
 	}
 }
+
+// rob has a relay found starved, and leaves its import with its sibling for some time.
+func (w *world) rob(relay, sibling *node, length time.Duration, step func()) {
+	sibling.replica.SetProcess(health.Process{Supply: health.Supply{Cores: 5}})
+	relay.replica.SetProcess(health.Process{Supply: health.Supply{Cores: 5, Stolen: 0.8}})
+	w.run(length, step, func() { relay.replica.Peers()[0].IntakeBehind(w.clock(relay)) })
+	if w.imported(relay) > 0 {
+		w.fatalf("the robbed relay still imports")
+	}
+	relay.replica.SetProcess(health.Process{})
+}
+
+// The sibling took nothing from the sick relay, so no host has a position in what that has logged since (bug 1150).
+func TestNoHostComparesWhenAnImportReturnsAfterAVerdict(t *testing.T) {
+	for seed := range firstSeeds(4) {
+		w := newRejoiningWorld(t, seed, seed&1 != 0, seed&2 != 0)
+		relay, sibling := w.relay("east", 0), w.relay("east", 1)
+		imports := w.imported(relay)
+		w.rob(relay, sibling, 2*bound, w.train)
+		r := &rejoins{world: w}
+		w.run(3*bound, r.look, w.train)
+		if r.count == 0 || w.imported(relay) != imports {
+			w.fatalf("hosts began %d sessions, and the relay imports %d partitions of %d", r.count, w.imported(relay), imports)
+		}
+	}
+}
+
+// On busy relays that comparison takes longer than a sibling takes to ask for it.
+func TestAnImportWaitsForASiblingsLongComparisonButNotForEver(t *testing.T) {
+	w := newBusyWorld(t, 1)
+	relay, sibling := w.named("east-relay-0"), w.named("east-relay-1")
+	w.rob(relay, sibling, 2*bound, w.trainSteadily)
+	w.unanswering = sibling
+	w.run(30*time.Second, w.trainSteadily, w.expectHostsReady, func() {
+		if w.imported(relay) > 0 {
+			w.fatalf("it imports, though its sibling is still being compared with it")
+		}
+	})
+	if w.run(15*time.Second, w.trainSteadily, w.expectHostsReady); w.imported(relay) != 1 {
+		w.fatalf("it has not got its work back")
+	}
+}
+
+// One stolen slice of time makes a reader late, and says nothing of whether the relay keeps up (bug 1151).
+func TestARobbedRelayThatIsLateForAMomentKeepsItsImport(t *testing.T) {
+	w := newBusyWorld(t, 1)
+	relay, sibling := w.named("east-relay-0"), w.named("east-relay-1")
+	sibling.replica.SetProcess(health.Process{Supply: health.Supply{Cores: 5}})
+	relay.replica.SetProcess(health.Process{Supply: health.Supply{Cores: 5, Stolen: 0.5}})
+	for range 10 {
+		relay.replica.Peers()[0].IntakeBehind(w.clock(relay))
+		w.run(target+50*time.Millisecond, w.trainSteadily, func() {
+			if sick := w.foundSick(); len(sick) > 0 {
+				w.fatalf("%v are found sick", sick)
+			}
+		})
+	}
+}

@@ -23,6 +23,10 @@ const (
 	theftStep = 0.05
 )
 
+// ShortFor is how long one sign of a late reader makes a relay [Supply.Short]. That is well under the time that a verdict
+// takes, since one stolen slice of time gives such a sign. A relay that cannot keep up gives several a second.
+const ShortFor = 2 * window / 5
+
 // Supply is the CPU that a relay's machine leaves it. The zero value is not known.
 type Supply struct {
 	// Cores is how many it may use, and Stolen the part of their time that the machine's host has lately taken.

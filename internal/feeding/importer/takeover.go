@@ -14,6 +14,7 @@ import (
 // A relay that has restarted has a new log. Hosts come to hold a position in it only through the sibling that feeds them,
 // once that has been compared with this relay. If it took its job back sooner, every host would be compared instead.
 // So it leaves the job with a sibling that is doing it well until then. Nothing waits for that but the job.
+// The same holds after a verdict, since a relay that stands in takes no rows from a sick one.
 //
 // It also waits while it lags behind that sibling. Each row that the sibling had yet to pass on would end its session with
 // the sender, and the region would get no new rows until the last had come.
@@ -22,7 +23,8 @@ const (
 	// pingsToHosts is how long a position takes from a relay to its sibling, and on to the hosts.
 	pingsToHosts = 4
 	// The wait for the sibling's comparison ends after so many symptom timeouts, in case it never asks for one.
-	mostTakeoverTimeouts = 3
+	// One that has begun is given longer, since it takes longest on busy relays, which can least afford to compare every host too.
+	mostTimeoutsToAsk, mostTimeoutsToCompare = 3, 15
 	// An offer's age is renewed each second and waits for a ping, and so does a Progress.
 	longestOfferDelay = 2 * time.Second
 )
@@ -44,9 +46,16 @@ func (c *relayCopy) awaitsHostsPositions(now time.Duration, peers []*replica.Pee
 		t.uncomparedSince = now
 		return false
 	}
-	if out := c.OutboundTo(peers[atWork]); out != nil && out.Sender.State() == feed.CaughtUp {
+	if c.Node.Suspicion(c.Options.Self.Name, source) > 0 {
+		t.uncomparedSince = now // the sibling will ask only once the verdict has ended
+	}
+	out, longest := c.OutboundTo(peers[atWork]), mostTimeoutsToAsk*health.SymptomTimeout(target)
+	if out != nil {
+		longest = mostTimeoutsToCompare * health.SymptomTimeout(target)
+	}
+	if out != nil && out.Sender.State() == feed.CaughtUp {
 		t.uncomparedSince = now
-	} else if now-t.uncomparedSince < mostTakeoverTimeouts*health.SymptomTimeout(target) {
+	} else if now-t.uncomparedSince < longest {
 		t.notBefore = now + pingsToHosts*mux.PingEvery(target)
 	}
 	return now < t.notBefore || c.lagsBehind(now, peers[atWork])

@@ -51,23 +51,26 @@ func (c *Conn) IntakeBehind(now time.Duration) {
 	}
 }
 
-// IsBehind reports whether the intake is behind.
-func (r *Ration) IsBehind(now time.Duration) bool {
-	return r != nil && int64(now) < r.behindUntil.Load()
-}
+// isBehind reports whether the intake is behind.
+func (r *Ration) isBehind(now time.Duration) bool { return r.BehindWithin(now, intakeBehindFor) }
 
-// isStrained reports whether the intake has lately been behind.
-func (r *Ration) isStrained(now time.Duration) bool {
+// BehindWithin reports whether the last sign that the intake is behind is younger than some age.
+func (r *Ration) BehindWithin(now, age time.Duration) bool {
 	if r == nil {
 		return false
 	}
 	until := time.Duration(r.behindUntil.Load())
-	return until != 0 && now < until+strainedFor
+	return until != 0 && now < until-intakeBehindFor+age
+}
+
+// isStrained reports whether the intake has lately been behind.
+func (r *Ration) isStrained(now time.Duration) bool {
+	return r.BehindWithin(now, intakeBehindFor+strainedFor)
 }
 
 // admits reports whether a connection may catch up now. If it wants to, it is given a place or keeps its own, if that can be.
 func (r *Ration) admits(now time.Duration, c *Conn, wants bool) bool {
-	if !r.IsBehind(now) {
+	if !r.isBehind(now) {
 		return true
 	}
 	r.mu.Lock()

@@ -186,7 +186,7 @@ func (n *Node) checkUp(now time.Duration, peers []*Peer) {
 	}
 	h.judge.Step(now, all.remoteRelays)
 	process := *h.process.Load()
-	process.Supply.Short = n.ration.IsBehind(now)
+	process.Supply.Short = n.ration.BehindWithin(now, health.ShortFor)
 	process = process.Told(all.localRelays)
 	h.neighbourhood.SetSlowdown(process.Slowdown)
 	h.neighbourhood.SetSupply(process.Supply)
