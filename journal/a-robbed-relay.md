@@ -19,7 +19,7 @@ The rig is not in the repository. The machine was shared, and the CPU for the sa
 
 | rule | why |
 |---|---|
-| **The import moves** if a relay is behind, and theft leaves its sibling 1.6 times its CPU ([`theft.go`](../internal/feeding/health/theft.go)). | Importing everything cost 1.6 times as much as importing half, so the sibling can do no worse. Theft does not follow the work, so this cannot flap as a rule about busy cores does. |
+| **The import moves** if a relay is behind, and theft leaves its sibling 1.6 times its CPU ([`theft.go`](../internal/feeding/health/theft.go)). | Importing everything cost 1.6 times as much as importing half, so the sibling can do no worse. Theft follows the work much less than a wait for a core does. |
 | **The relay says itself that it is behind.** | Its sender learns that only once 2 s of rows are in the sockets. Those are thrown away at the move, and cross again without bases. |
 | **The verdict lasts as long as the theft,** until the sibling's lead is under 1.3, and for a back-off after that. | Without its work, a robbed relay looks well. |
 | **Between two robbed relays, lateness is no evidence.** Nor is a robbed relay a witness against one whose rows wait for its cores. | Late echoes were read as a cut, and all the work went to one robbed relay. |
@@ -69,6 +69,33 @@ A run of 23 million rows a second had the move on the sender's evidence, and the
 - In two profiles, imports took 30% of a relay's process, and checkpoints 13%. So standing in costs less there than the rig's 1.6 times, and losing the import relieves a robbed relay by little.
 - A relay's redo log stopped 767 times, on healthy machines too. A partition of that size may gather 4 MB, which is about a second, and all logs wait for the slowest sync of a round. We think that is why, and did not check.
 
+## The second run on 96 relays
+
+`1ed9a8c0` had all the rules. Its origin nodes logged "a relay is sick" 7,134 times, against 38 before, and we first took that for flapping.
+But a relay's own word reaches every sender, and about 120 of them log each verdict. There were about 106 moves in eight minutes, in 45 of the 48 pairs, and at most six in one. A verdict's median length was 32 s.
+
+**The moves helped, so the rules stay.** Both regions have the same origin, which was itself late in both runs. So we took, for each second of the load, how much older a host's frontier was than that of its twin in the other region, or zero.
+Shard 0 is left out, since it had the planned fault and more hosts. These are two runs on different machines, and their seconds are far from independent.
+
+| the time stolen from the shard's worse relay, in the last 10 s | first run: seconds of hosts | mean, and 90th percentile, in s | second run: seconds of hosts | mean, and 90th percentile, in s |
+|---|---|---|---|---|
+| under 15% | 6,947 | 1.2, 2.8 | 4,498 | 1.4, 3.6 |
+| 15 to 30% | 1,421 | 4.2, 16 | 2,654 | 1.9, 5.9 |
+| 30 to 45% | 533 | 5.3, 17 | 1,182 | 2.0, 5.6 |
+| more | 299 | 11.1, 44 | 866 | 1.9, 7.0 |
+
+**The returns did harm.** Hosts' sessions began with a comparison 722 times, against 110, and 612 of those followed the end of a verdict. That is [bug 1150](bugs/1150-hosts-compare-when-an-import-returns.md).
+Three of the four hosts that refused were in the one shard that has four hosts, and had been falling behind since such a return. That move had been needless: the relay had a third of its time to spare. [Bug 1151](bugs/1151-one-late-moment-moves-an-import.md) is one way to such a move.
+The fourth host refused for a partition whose leader at the origin was slow, in a shard whose import moved too. We did not tell the two causes apart.
+
+**Relays still began a feed again,** 829 times with the first load: 359 just after a move, 408 after a return, and 62 at other times.
+A move usually costs one or two for each partition, for the rows that the old importer had yet to pass on. After some returns they went on for 4 to 8 s.
+The rule about lagging allows 2.4 s, and compares frontiers, which show no lag while the origin's own stands still. And the relay was then busy with its hosts' comparisons. We did not find which of these counted most.
+
+**A wrong guess:** that theft does not follow the work. It does in part, since only a core that has work can be robbed. One relay went from 34% to 6% when it lost its import, while its sibling went to 36%, and the import moved again after 10 s.
+
+Neither fix has been run on separate machines.
+
 ## `sick-relay` failed
 
 It was played once, with `--size 32MB --regions 2 --shards 1 --seed 9501`, on three cores of a busy machine. The program lacked the rule about lagging, and the one about a robbed witness. No verdict was one of theft, and none named a sound relay.
@@ -90,4 +117,5 @@ The scenario has to be played again on a quiet disk.
    A fixed free core is weaker than holding the intake back until the senders are level. That needs a way to tell a late sender from a slow host, and was not built.
 2. **Sessions still return to the log one at a time.**
 3. **A theft of under three eighths moves nothing,** and neither does one that the kernel does not report. Moving only some partitions would help there.
-4. **A robbed relay must still follow its sibling.** One that cannot goes stale and refuses, and its sibling pays for sending it raw rows.
+4. **The new importer does not wait for the old one's last rows,** so each of them begins its feed again. A change of relays has [a handover](../internal/feeding/importer/handover.go) that avoids this, and a verdict has none.
+5. **A robbed relay must still follow its sibling.** One that cannot goes stale and refuses, and its sibling pays for sending it raw rows.
