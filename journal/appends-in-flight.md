@@ -31,6 +31,7 @@ The test gives both followers a delay of 250 ms, in the simulation, and proposes
 TCP keeps its order, so the two that lost might have been sound, and they would save up to one round trip.
 
 **Its cost.** A leader whose follower has left its cache reads up to 8 MB from the disk at a time while its node waits, and read 2. A follower that is stuck holds up to 16 MB of its leader's memory for each group, and held 4.
+**We missed the largest cost:** Raft repeats a probe with all its entries, and at 8 MB [the copies stalled groups](bugs/1160-probes-fill-the-connection.md) in the next run.
 
 ## One snapshot at a time
 

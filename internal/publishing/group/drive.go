@@ -163,6 +163,8 @@ func (m *member) deliver(messages ...*raftpb.Message) {
 			continue
 		case kind == raftpb.MsgHeartbeat:
 			m.nameCommitted(message)
+		case kind == raftpb.MsgApp && m.leadership != nil:
+			m.leadership.emptyRepeatedProbe(message)
 		}
 		m.restartTerms.markRestart(message)
 		m.sums.sign(message)

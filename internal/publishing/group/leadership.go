@@ -26,6 +26,8 @@ type leadership struct {
 	// ticksOwed and heldRequests wait for the next beat; see beat.go.
 	ticksOwed    int
 	heldRequests []*raftpb.Message
+	// appendedAfter has, for each other member, the index before the entries that were last sent to it.
+	appendedAfter map[uint64]uint64
 	// named says that Options.TermEntry has been proposed, and renaming that another is due; see jump.go.
 	named, renaming bool
 	clock           jumpWatch
@@ -59,7 +61,7 @@ type leadership struct {
 func (m *member) takeLead(now time.Duration) {
 	m.leadership = &leadership{
 		member: m, term: m.hard.Term, named: m.restartTerms.namedTerm == m.hard.Term,
-		began: now, movedAt: now, fitAt: now,
+		began: now, movedAt: now, fitAt: now, appendedAfter: map[uint64]uint64{},
 	}
 	m.leadership.clock.look(m.node.options.Wall())
 	m.log.Info("leading", "term", m.hard.Term)
@@ -125,6 +127,21 @@ func (l *leadership) progress() map[uint64]tracker.Progress {
 		}
 	})
 	return all
+}
+
+// emptyRepeatedProbe takes the entries out of an append that only repeats the last one.
+//
+// Until Raft knows where a member's log ends, it sends the same entries again at every heartbeat. The copies would fill a slow
+// connection, and push out the appends that follow, whose loss starts it all again. An empty append is answered just as well.
+func (l *leadership) emptyRepeatedProbe(message *raftpb.Message) {
+	if len(message.Entries) == 0 {
+		return
+	}
+	to := message.GetTo()
+	if last, hasSent := l.appendedAfter[to]; hasSent && last == message.GetIndex() && l.progress()[to].State == tracker.StateProbe {
+		message.Entries = nil
+	}
+	l.appendedAfter[to] = message.GetIndex()
 }
 
 // keepsUp reports whether another member has all that was applied by the last tick.

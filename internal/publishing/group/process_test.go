@@ -44,6 +44,8 @@ type machine struct {
 	losesEntries bool
 	// entryDelay holds up the messages with entries that come to it.
 	entryDelay time.Duration
+	// entryRate, unless zero, is the bytes a second at which each other node's entries come to it; see sendInTurn.
+	entryRate int
 	// applyTime moves its wall clock on for each entry that it applies.
 	applyTime time.Duration
 	// forgery, unless zero, is XORed into the rows that it loads.

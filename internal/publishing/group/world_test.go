@@ -29,6 +29,8 @@ type world struct {
 	names    []string
 	// cut counts the faults that block messages from one machine to another.
 	cut map[[2]*machine]int
+	// busyUntil is when a connection of limited rate will have carried all that waits for it.
+	busyUntil map[[2]*machine]time.Duration
 	// flips is the chance that a bit flips in a message's entry.
 	flips float64
 	// rough is the chance that a message is lost, and also that it is repeated, or very late.
@@ -65,7 +67,7 @@ func (w *world) violate(format string, arguments ...any) {
 func newWorld(seed uint64, nodes, groups int) *world {
 	w := &world{
 		random: rand.New(rand.NewPCG(seed, 0)), shape: partition.Shape{Partitions: 2 * groups, Groups: groups},
-		cut: map[[2]*machine]int{}, counts: map[string]int{},
+		cut: map[[2]*machine]int{}, busyUntil: map[[2]*machine]time.Duration{}, counts: map[string]int{},
 	}
 	w.checkpointBytes = 2 << (10 + w.random.IntN(7))
 	for i := range nodes {
@@ -159,6 +161,10 @@ func (w *world) send(from *machine, node string, message group.Message) {
 	if w.cut[[2]*machine{from, to}] > 0 || from.losesEntries && message.Bulky() {
 		return
 	}
+	if message.Bulky() && to.entryRate > 0 {
+		w.sendInTurn(from, to, message)
+		return
+	}
 	if w.chance(0.05) {
 		var err error
 		if message, err = group.Decode(bytes.Join(message.Encode(), nil)); err != nil {
@@ -182,6 +188,21 @@ func (w *world) send(from *machine, node string, message group.Message) {
 			p.after(delay, func() { p.node.Receive(p.clock(), from.name, message) })
 		}
 	})
+}
+
+// sendInTurn is like package transport: messages keep their order, and are dropped while 128 MB wait.
+func (w *world) sendInTurn(from, to *machine, message group.Message) {
+	timeFor := func(bytes int) time.Duration { return time.Duration(bytes) * time.Second / time.Duration(to.entryRate) }
+	pair := [2]*machine{from, to}
+	wait := max(w.busyUntil[pair]-w.now, 0)
+	if wait >= timeFor(128<<20) {
+		return
+	}
+	wait += timeFor(message.Size())
+	w.busyUntil[pair] = w.now + wait
+	if p := to.process; p != nil {
+		p.after(wait, func() { p.node.Receive(p.clock(), from.name, message) })
+	}
 }
 
 type event struct {
