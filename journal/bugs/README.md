@@ -501,6 +501,8 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1033: [An evaluation in inference mode stopped a trainer whose large table has `max_norm`](1033-inference-mode-under-max-norm.md)
 - 1040: [A returning relay's verification waited for an audit](1040-verification-waits-for-an-audit.md)
 - 1041: [A relay that is starved of CPU takes its shard past the bound](1041-starved-relay-holds-its-shard-back.md) (fixed in part)
+- 1160: [Copies of one append filled a slow follower's connection](1160-probes-fill-the-connection.md)
+- 1161: [A slow stand-in kept seven groups, because too many of its peers were unwell](1161-slow-stand-in-keeps-its-groups.md)
 - 900: [One stall failed batches that had half of their time left](900-one-stall-fails-batches.md)
 - 1120: [A `Ranker` trusted a tensor that was built from a weight's numbers](1120-weights-numbers-pass-for-a-mask.md) (fixed in part)
 - 901: [A few lookups with short deadlines made an idle host seem overloaded](901-hasty-lookups-hold-back-others.md)

@@ -102,6 +102,9 @@ func (j *Judge) shedIfSlow(now time.Duration, own Vitals, sample Sample, peers [
 	s := &j.shedding
 	group, found := s.nextToGo(sample)
 	own.Heirless = found && slices.Contains(sample.Heirless, group)
+	if found && !own.Heirless {
+		own.shareToEven = sample.LedShare
+	}
 	isRelapse := j.state == OnTrial && s.wasSlow
 	if !isRelapse && (j.state != Healthy || !found) || j.slowness.examine(own, peers).severity <= 0 {
 		return false

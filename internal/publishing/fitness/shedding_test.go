@@ -1,6 +1,7 @@
 package fitness_test
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
@@ -34,6 +35,8 @@ type shedder struct {
 	// standIn, unless nil, takes the place of one peer.
 	standIn      *fitness.Vitals
 	standInsShed []int
+	// unwell is how many more peers there are, which are sick.
+	unwell int
 	// shedAt and returnedAt have the time of each move, and wasSick says that there has been a verdict.
 	shedAt, returnedAt []time.Duration
 	wasSick            bool
@@ -67,7 +70,11 @@ func (s *shedder) peers() map[string]*fitness.Report {
 	if s.standIn != nil {
 		a = *s.standIn
 	}
-	return map[string]*fitness.Report{"a": {Vitals: a, Shed: s.standInsShed}, "b": {Vitals: s.peer}, "c": {Vitals: s.peer}}
+	peers := map[string]*fitness.Report{"a": {Vitals: a, Shed: s.standInsShed}, "b": {Vitals: s.peer}, "c": {Vitals: s.peer}}
+	for i := range s.unwell {
+		peers[fmt.Sprint("sick", i)] = &fitness.Report{State: sick, Vitals: fitness.Vitals{Running: 1, InTouch: true}}
+	}
+	return peers
 }
 
 func (s *shedder) run(span time.Duration) {
@@ -147,6 +154,25 @@ func TestASlowNodeShedsThoughNoPublishEnds(t *testing.T) {
 	s.speed, s.room, s.finishesNothing = 0.2, 3, true
 	if s.run(time.Second); len(s.led()) != 3 {
 		t.Errorf("it leads %v", s.led())
+	}
+}
+
+// See journal/bugs/1161-slow-stand-in-keeps-its-groups.md.
+func TestAmongManyUnwellNodesASlowOneShedsOnlyWhatItLeadsBeyondTheUsualAndOnlyToSoundHeirs(t *testing.T) {
+	for name, c := range map[string]struct {
+		usual, keeps int
+		heirless     []int
+	}{
+		"it leads twice the usual": {usual: 2, keeps: 2},
+		"it leads the usual":       {usual: 4, keeps: 4},
+		"one group has an heir":    {usual: 2, keeps: 3, heirless: []int{0, 8, 12}},
+	} {
+		s := newShedder()
+		s.unwell, s.peer.Share, s.heirless = 2, float64(c.usual)/allGroups, c.heirless
+		s.speed, s.room, s.stolen = 0.5, 1, 0.5
+		if s.run(time.Minute); len(s.led()) != c.keeps || s.wasSick {
+			t.Errorf("%s: it leads %v; sick: %t", name, s.led(), s.wasSick)
+		}
 	}
 }
 

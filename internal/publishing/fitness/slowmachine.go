@@ -115,7 +115,11 @@ type slowness struct {
 // examine judges a node that leads.
 func (s *slowness) examine(own Vitals, peers []*Report) finding {
 	usual, known := usualVitals(peers)
-	if !known || own.Pace.Speed == 0 || manyAreUnwell(peers) {
+	if !known || own.Pace.Speed == 0 {
+		return absent
+	}
+	// However many are unwell, a stand-in may pass on its extra groups. That only evens the load.
+	if manyAreUnwell(peers) && own.shareToEven <= usual.Share {
 		return absent
 	}
 	// More groups can make a machine slower at everything, so one that stands in for another must be slower in proportion.

@@ -35,6 +35,8 @@ type Vitals struct {
 	Awaited []int `json:"-"`
 	// Heirless says that all its groups are among the last [Sample]'s.
 	Heirless bool `json:"-"`
+	// shareToEven is the part of its groups that it leads now. It is set only to judge the shedding of a group that a sound machine could take.
+	shareToEven float64
 	// Ages is what the relays have told it: by region, for each group, the age of the frontier
 	// of the group's freshest partition. It is negative if that is not known.
 	Ages Ages
