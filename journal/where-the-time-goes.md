@@ -1,15 +1,122 @@
 # Where the time goes
 
-This is the first run at the full rate: [`twenty-three-million.yaml`](../lab/machine/twenty-three-million.yaml) on `683bab07`, in which 1,024 trainers offer 23.2 million rows a second for 210 s.
+There have been two runs at the full rate, of [`twenty-three-million.yaml`](../lab/machine/twenty-three-million.yaml), in which 1,024 trainers offer 23.2 million rows a second for 210 s. [Both failed](the-full-rate.md).
 **It is not the full size.** The most that could be had was 2,048 cores, so the model is 40 GB and not 3 TB, and there are two regions with 147 nodes, and not four with 2,000 hosts.
-The machines were virtual, with AMD EPYC cores without AVX-512. Their network is a tunnel that takes their own cores. It is one run, and [it failed](the-full-rate.md): 19.4 million rows a second, though with no violation.
+The machines were virtual, and different ones each time. Their network is a tunnel that takes their own cores. An origin node and a relay lost power from 120 to 140 s.
 
-**The machines had cores to spare, and the time went in the tail.** The origin was 31% idle, and acknowledged 23 million rows a second whenever no group was stuck.
-But a batch needs all 384 groups, and some had a leader or two followers that were losing much of their time to their hosts. So a typical row took 363 ms, and a typical batch 18 s.
+**The machines had cores to spare, and the time went in the tail.** Both times the origin was a third idle, and acknowledged 22 to 23 million rows a second until its trainers ran out of room.
+But a batch needs all 384 groups, and a few were always behind. So a typical row took a third of a second, and a typical batch 18 s in run 1 and **56 s in run 2**.
 
-## The table
+**Run 2 came after changes that were meant to shorten that tail, and its tail was worse.** Its machines lost twice as much time to their hosts, some of its disks stalled, and one of our changes was a regression.
+Two runs cannot say how much each of these did. What was fixed after run 2 has not been run on many machines.
 
-The first two rows were added by hand. The rest is what `freshet-lab table` printed. An origin node and a relay lost power from 120 to 140 s.
+| | run 1, `683bab07` | run 2, `1ed9a8c0` | |
+|---|---|---|---|
+| Million rows a second that the origin acknowledged: in 210 s; in the minute before the fault | 20.5; 20.7 | 20.4; 22.7 | the same; better |
+| The same in its worst 10 s | 11.8 | 8.5 | worse |
+| Part of the offered rows that the lab counted as published, which takes their whole call | 84% | 80% | worse |
+| A batch's publish: typical; slowest 1% | 18 s; 32 s | 56 s; 77 s | worse |
+| A row's publish: typical; slowest 1% | 0.34 s; 11 s | 0.33 s; 121 s | the same; far worse |
+| Mean staleness | 2.5 s | 5.5 s | worse |
+| The writes' end, against the limit | 229 s, against 68 to 75 | 298 s, against 54 to 61 | worse |
+| Groups shed; leaders that stepped down; snapshots | 447; 124; 127 | 207; 11; 70 | better |
+| µs of the origin's CPU for a row; rows in shared blocks | 20.7; 69% | 16.4; 86% | quicker processors; better |
+
+Run 2's lab let a trainer have 68 calls open, and run 1's 23. That bounds a batch's time, so it accounts for part of the longer batches, and for part of the better rate before the fault.
+A row's slowest 1% includes the one trainer machine that fell 145 s behind.
+
+## The machines of the two runs
+
+| over the 210 s | run 1 | run 2 |
+|---|---|---|
+| Time stolen by the hosts: origin; relays; hosts; trainers | 7%; 6%; 5%; 5% | 15%; 13%; 13%; 15% |
+| Origin machines that lost over 15%; 30%; 50% | 15; 5; 0 | 46; 11; 4 |
+| The most that one lost: origin; relay; host; trainer | 40%; 40%; 22%; 21% | 70%; 66%; 61%; 71% |
+| Groups with two members that lost over 15%; over 40%, as a mean of 5 s windows | 20; 0.9 | 109; 12.6 |
+| The origin's probe, a fixed piece of arithmetic: least; median; most | 123; 225; 245 µs | 113; 151; 186 µs |
+| Processors | AMD EPYC without AVX-512 | AMD EPYC with it |
+| Origin disks | 8 GB, which filled | 32 GB, shared with the system |
+| Origin machines whose log's writes averaged over 0.5 s in some 5 s | 0 | 17 |
+
+So run 2's typical core was half as quick again, and its bad machines were far more and far worse. The tail is set by the bad ones.
+This is a node's mean commit in each 5 s, for leaders that lost under 15% themselves. It goes by the less robbed follower of the node's worst group.
+
+| that follower lost | run 1: windows; median; 90%; 99%, in ms | run 2 |
+|---|---|---|
+| under 10% | 2,969; 61; 849; 1,939 | 988; 39; 433; 2,100 |
+| 10 to 20% | 629; 141; 1,344; 1,761 | 874; 63; 524; 1,512 |
+| 20 to 30% | 171; 255; 1,507; 2,022 | 428; 84; 588; 2,001 |
+| 30 to 40% | 36; 110; 1,004; 2,421 | 271; 156; 906; 2,645 |
+| 40 to 50% | 17; 145; 2,026; 2,265 | 138; 189; 1,210; **13,293** |
+| 50 to 60% | 14; 574; 1,225; 1,567 | 94; 495; 1,884; **no commit at all** |
+
+Up to 30%, run 2 committed in a third to two thirds of the time, which its processors may explain as well as our changes. Beyond 40% it had stalls that run 1 never had, though run 1 had few such windows.
+
+## Run 2
+
+### Its table
+
+The first two rows were added by hand. The rest is part of what `freshet-lab table` printed, with shorter reasons.
+
+| what | machines | half, or typical | 90% | last, or slowest 1% | computing | sending | on disk | stolen | idle | queued for a core | the last ones, and why |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| **The writes of 210 s, until all were acknowledged** | 48 trainer, 384 cores | 226 s | 227 s | **298 s** | | | | | | | slice-21 (a slower machine: 71% stolen) |
+| **The limit: the least time for those rows** | 275 nodes, 1,663 cores | | | **54 to 61 s** | | | | | | | [counted](#the-limit), and not measured |
+| Start-up, until the groups have leaders | 128 origin, 1024 cores | 30.1 s | 31.8 s | 32.2 s | 8% | 9% | 0% | 14% | 51% | 4% | origin-66 (waiting for others). The lab was writing half of each machine's memory |
+| Publishing the model | 48 trainer | 46.9 s | 49.7 s | 53.7 s | 8% | 12% | 0% | 16% | 64% | 4% | slice-41 (a slower machine: 39% stolen) |
+| From then until the model is held | 96 relay, 486 cores | 1.1 s | 1.5 s | 13.0 s | 9% | 13% | 0% | 14% | 64% | 4% | europe-relay-20-2 (a slower machine: 55% stolen) |
+| From then until it has been read back | 48 trainer | 22.8 s | 26.3 s | 80.1 s | 22% | 14% | 0% | 15% | 49% | 12% | slice-21 (a slower machine: 66% stolen) |
+| **The minute before any fault:** 22.7 million rows a second | 48 trainer | | | | 31% | 20% | 0% | 15% | 35% | 17% | the busiest is slice-21 (72% stolen, 96% busy) |
+| meanwhile | 128 origin | | | | 28% | 21% | 2% | 16% | 32% | 21% | the busiest is origin-98 (29% stolen, and seven groups) |
+| meanwhile | 96 relay | | | | 31% | 21% | 2% | 12% | 33% | 24% | the busiest is europe-relay-15-1 (65% stolen) |
+| meanwhile | 51 host, 153 cores | | | | 20% | 15% | 0% | 13% | 50% | 15% | the busiest is europe-host-0-4 (64% stolen) |
+| A batch waits for its trainer | 48 trainer | 943 ms | 1.3 s | 22.0 s | | | | | | | slice-21, 54.5 s (a slower machine) |
+| A batch's publish, to its last group's answer | 48 trainer | 55.8 s | 69.2 s | 77.0 s | | | | | | | all alike (waiting for others: the groups below) |
+| · waits for a node's window | 128 origin | 0.09 ms | 0.12 ms | 837 ms | | | | | | | origin-85, 7.0 s (a slower machine: 45% stolen) |
+| · waits for a turn on a core | 128 origin | 0.1 ms | 52 ms | 434 ms | | | | | | | origin-87, 2.6 s (a slower machine: 19% stolen) |
+| · waits for the epoch's end | 128 origin | 21 ms | 58 ms | 855 ms | | | | | | | origin-87, 3.4 s |
+| · is committed and applied | 128 origin | 53 ms | 1.4 s | 4.8 s | | | | | | | origin-89, off the scale (waiting for its followers) |
+| · · is written and synced | 128 origin | 1.3 ms | 7.2 ms | 52 ms | | | | | | | origin-71, 1.8 s (a slower machine: 30% stolen) |
+| · · waits to be applied | 128 origin | 3.5 ms | 33 ms | 410 ms | | | | | | | origin-71, 1.9 s |
+| · · is applied | 128 origin | 3.1 ms | 14 ms | 166 ms | | | | | | | origin-95, off the scale (a slower machine: 75% stolen) |
+| · waits for the node's other groups | 128 origin | 16 ms | 105 ms | 127 ms | | | | | | | origin-88, 211 ms (more work: 1.3 times as much) |
+| A lookup, without the network | 51 host | 0.035 ms | 0.13 ms | 1.5 ms | | | | | | | europe-host-0-4, 41 ms (a slower machine) |
+| Delivery: the age of a node's oldest frontier | 51 host | 18.7 s | 31.3 s | 68.5 s | | | | | | | europe-host-0-4, 94.4 s (a slower machine) |
+| After the last step, until all is acknowledged | 48 trainer | 15.9 s | 16.5 s | 87.9 s | 11% | 10% | 0% | 13% | 66% | 5% | slice-21 (a slower machine, with 5.2 times as much left) |
+
+The time until every node held the last row was **not measured,** since slice-21 never finished. The notes below run 1's table apply here too.
+The long tail was 71 s, all of it that one machine of the lab. The run took **4.9 to 5.5 times the limit,** and 3.7 to 4.2 times without that machine.
+
+In the minute before the fault, the means at the origin were 31 ms for the window, 22 for a turn, 48 for the epoch, **435 for the commit** and 41 for the message's other groups. The log and applying were 35 ms of the commit.
+
+### Why the last were last
+
+These are the millions of rows a second that the origin acknowledged, in each 10 s.
+
+| from | 0 | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 80 | 90 | 100 | 110 | 120 | 130 | 140 | 150 | 160 | 170 | 180 | 190 | 200 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| run 1 | 14 | 21 | 21 | 26 | 24 | 23 | 23 | 23 | 24 | 24 | 20 | 12 | 19 | 24 | 24 | 22 | 16 | 18 | 17 | 17 | 20 |
+| run 2 | 16 | 23 | 22 | 23 | 22 | 22 | 22 | 24 | 23 | 22 | 22 | 23 | 23 | 23 | 19 | 11 | 9 | 18 | 20 | 22 | 21 |
+
+Until 50 s the origin took 22 million, and calls ended for under 1 million. Usually one to four leaders of about a hundred took under half of what they were offered.
+
+- **From 5 to 70 s, groups 267 and 339: waiting for others, and a regression.** Their leader `origin-89` was sound, but all of their followers lost 35 to 65% of their time. It acknowledged nothing from 28 to 40 s, for its third group either, and commits then took 17 s.
+  All that while it sent about 30 MB a second. Appends had just been raised from 2 to 8 MB, and [copies of one append can then fill a slow connection](bugs/1160-probes-fill-the-connection.md). The simulation stalls for as long in that way. The nodes do not log what would prove it.
+- **From 76 to 164 s, the seven groups of `origin-98`: a slower machine with more work.** It had taken four groups from sick neighbours, and then lost 25 to 50% of its own time. It took 120,000 to 290,000 rows a second, of 420,000.
+  [It shed none, because too many of its peers were unwell](bugs/1161-slow-stand-in-keeps-its-groups.md). The trainers ran out of room at about 145 s, which is the fall to 9 million. The rate rose as soon as it had shed them.
+- **From 30 s on, for 5 to 20 s at a time: disks.** A write to the log took up to 6 s on machines that lost no time, and 35 verdicts named a disk, against 6 in run 1. Groups left those nodes, which made more stand-ins.
+- **Throughout, slice-21: a slower machine.** It had 2% of the rows, and fell 145 s behind. That is the lab's and not Freshet's.
+
+We also suspected the client's new way of finding leaders, its new buffers, and a sick leader's holding of proposals. But the slow rows were those of single nodes, whose own commits were slow, and `origin-89` had no fit heir to hold them for.
+Fetching one snapshot at a time did leave `origin-93` and `origin-95` out of some groups for minutes. With over 55% stolen they could not have kept up in them, so it stays.
+
+## Run 1
+
+Its rate was 19.4 million rows a second by the lab's count, with no violation.
+
+### Its table
+
+The first two rows were added by hand. The rest is what `freshet-lab table` printed.
 
 | what | machines | half, or typical | 90% | last, or slowest 1% | computing | sending | on disk | stolen | idle | queued for a core | the last ones, and why |
 |---|---|---|---|---|---|---|---|---|---|---|---|
@@ -75,24 +182,7 @@ Three things in it would mislead.
 - **A frontier's age is that of a node's worst partition,** so it bounds staleness and is far above its mean. That mean was 3.7 s in the worse region.
 - **A batch's wait for its trainer is the lab's own.** A judged row waits for its last publish, and dates the whole call.
 
-## The limit
-
-The job is paced, so it cannot end in under 210 s. The limit is the time in which these machines could carry the same 4.87 billion rows with every core busy, and each step at its floor.
-The floors are from timing each step alone on such cores: sending and receiving under TLS, finding and overwriting the row, coding it, and writing logs and checkpoints.
-What the machines spent outside Freshet is mostly the tunnel, and is taken as part of the hardware. The measured columns are for the minute before the fault, at 20.7 million rows a second.
-
-| µs of a core for each row | floor | outside Freshet | Freshet, measured | cores | least time |
-|---|---|---|---|---|---|
-| origin, three copies | 3.7 to 6.4 | 8.4 | 20.7 | 1,024 | 58 to 70 s |
-| relays and hosts, 6.1 copies | 3.6 to 4.5 | 5.3 | 12.3 | 639 | 68 to 75 s |
-
-The regions' floor has two importers at 0.60 µs, 4.1 other copies at 0.46 with their sending, and four relays' logs at 0.12 to 0.36.
-So the run took **3.1 to 3.4 times the limit,** and Freshet's own CPU was 3.0 to 4.5 times its floor. Even a run without fault would be at about three times, since the pace is the workload's: to come within twice, the same job must run on two thirds of these cores.
-The links are no fixed limit, since `auto` rounds until the rows fit. They were 72% used. The trainers' machines are left out, since most of their work is the lab's.
-
-A publish could take about 30 ms: half an epoch, a sync of 2 ms and applying in 4. The typical row took twelve times that.
-
-## What a publish waited for
+### What a publish waited for
 
 The means at the origin, in the minute before the fault, were 11 ms for the window, 13 for a turn, 1 for the checks, 31 for the epoch, **265 for the commit** and 38 for the message's other groups.
 Of the commit, the log took 5 ms and applying 29 with its wait. The other 230 ms are the wait for a follower, which is found by subtraction. Syncing was no cause in that minute, though disks did fill, and refused publishes around 75 s.
@@ -109,7 +199,7 @@ Twenty of the 128 origin machines lost over 15% of their time in that minute. So
 
 Stolen time does not explain all: one window in ten was slow with no robbed member. Processors differed too, with probes from 123 to 246 µs, and a median of 225.
 
-## Why the last were last
+### Why the last were last
 
 The origin acknowledged 23.1 million rows a second from 10 to 100 s, and 23.3 from 130 to 160. It fell twice, each time behind two or three groups.
 The lab's trainers then stopped publishing to any node once 23 calls were open, which is how one group's lag became everybody's rate.
@@ -121,11 +211,40 @@ The lab's trainers then stopped publishing to any node once 23 calls were open, 
   Raft allowed two appends of 2 MB in flight, which is 45,000 rows a second at a round trip of 0.4 s. That fits the rate, but the round trip was not measured.
 - **In the load: two slower trainer machines.** They lost half their time. Publishing took the last 105 s against 59 for 90%, and reading back 57 s against 20.
 
+## The limit
+
+The job is paced, so it cannot end in under 210 s. The limit is the time in which these machines could carry the same 4.87 billion rows with every core busy, and each step at its floor.
+The floors are from timing each step alone on such cores: sending and receiving under TLS, finding and overwriting the row, coding it, and writing logs and checkpoints.
+What the machines spent outside Freshet is mostly the tunnel, and is taken as part of the hardware. The measured columns are for the minute before the fault. The floors were not timed again on run 2's quicker cores, so its true limit is lower.
+
+| µs of a core for each row | floor | outside Freshet | Freshet, measured | cores | least time |
+|---|---|---|---|---|---|
+| run 1: origin, three copies | 3.7 to 6.4 | 8.4 | 20.7 | 1,024 | 58 to 70 s |
+| run 1: relays and hosts, 6.1 copies | 3.6 to 4.5 | 5.3 | 12.3 | 639 | 68 to 75 s |
+| run 2: origin | 3.7 to 6.4 | 5.9 | 16.4 | 1,024 | 46 to 59 s |
+| run 2: relays and hosts | 3.6 to 4.5 | 3.5 | 10.0 | 639 | 54 to 61 s |
+
+The regions' floor has two importers at 0.60 µs, 4.1 other copies at 0.46 with their sending, and four relays' logs at 0.12 to 0.36.
+So run 1 took **3.1 to 3.4 times the limit,** and Freshet's own CPU was 3.0 to 4.5 times its floor. Even a run without fault would be at about three times, since the pace is the workload's: to come within twice, the same job must run on two thirds of these cores.
+The links are no fixed limit, since `auto` rounds until the rows fit. They were 72% used in run 1, and 53% in run 2. The trainers' machines are left out, since most of their work is the lab's.
+
+The trainers were held back, and sent only 4.35 and 4.41 billion of the rows. The limit for those alone is a tenth less.
+
+A publish could take about 30 ms: half an epoch, a sync of 2 ms and applying in 4. The typical row took twelve times that.
+
 ## What stands in the way
 
-1. **Groups with a robbed leader or two robbed followers.** At this share of slow machines there are always some. Handing over the lead cannot mend the second kind: that takes a deeper pipe, a follower that serves first the groups that need it, or moving the seat.
-2. **The cost of a row,** which at the origin is twice that of `crowd` on one machine. Only 69% of rows went in shared blocks. But in 20 s with 96% shared, at a lower rate, a row still cost 16.9 µs, so sharing alone will not close the gap.
-3. **The tunnel** takes about 30% of all that an origin machine runs, and only fewer bytes can lower that.
+1. **A batch waits for the slowest of 384 groups, and a group needs two machines that keep up.** In run 2, 13 groups at any time had two members that lost over 40%, and such a group commits in 0.15 to 0.6 s at the median, in either run.
+   A follower that lost 60% took in 65 MB a second of the 110 that its nine groups need, and gave no more to the groups that needed it for a quorum. No choice of leader mends that. It takes a follower that serves those groups first, or moving the seat, and neither is built.
+2. **Shedding has run out of machines.** About 50 of the 128 nodes were sick or shedding in both runs. In run 2, 22 to 28 led nothing and up to 12 led six groups or more. With seven, `origin-98` was 93% busy while it lost only 12%.
+   Sound nodes also stay out for long: `origin-94` lost 4 to 13% of its time for 90 s, and took no group back, though it led three to five meanwhile.
+3. **A stuck group holds up its leader's other groups,** most likely through each trainer's one queue for that node. Group 324 had two members that lost under 20%, and took nothing for 12 s beside groups 267 and 339.
+4. **A group that has fallen behind gains slowly.** `origin-89` took 1.4 to 1.9 times its offered rate once its followers could, so a minute's lag takes over a minute to clear. Meanwhile another group falls behind, and batches never get short again.
+5. **Disks that stall for seconds,** on 17 origin machines in run 2. The records do not say whether the machine's checkpoints or other tenants did that.
+6. **The cost of a row,** which is 2.6 to 4.4 times its floor at the origin. In 20 s of run 1 with 96% of the rows in shared blocks it was still 16.9 µs, so sharing alone will not close the gap.
+7. **The tunnel** takes 26 to 30% of all that an origin machine runs, and only fewer bytes can lower that.
+
+The first four are matters of coordination, and more cores of this kind would not remove them. No run has had machines that lose no time, so we do not know what the tail is there.
 
 ## How it was measured
 
