@@ -28,6 +28,12 @@ In the controller's simulated world, whose link never stalls and so shows only t
 
 The cube root in the code is fitted to one measurement, the 72%. It is no law.
 
+## What the next run showed
+
+The real controller went further than the simulated one: it planned 55 to 58% of the link, and used 53%. Rows in shared blocks rose from 74 to 88%, and the error of rounding from 54e-6 to 189e-6.
+**Staleness did not fall,** since rows were then waiting for their publishes, on worse machines and behind another bug. So the price is measured, and the gain only in part. We kept it because rounding was still an eighth of the error.
+With 28 origin nodes it should cost about half as much error again, and no run has shown that it pays there. Take it out once nodes can borrow each other's shares.
+
 ## A finer grid under overload
 
 Late in that run, the grid became two to three times finer while the origin was taking only 17 of 23 million rows a second. The controller refuses finer grids while any node holds its trainers back, but none did.

@@ -132,24 +132,51 @@ This too was written before any machine was borrowed for it.
 **With those changes, does the same cluster carry the whole rate through its slow machines and the faults, and where does the time go then?** Each cause was reproduced on one machine or in the simulation, but only this size has enough slow machines to show what they do together.
 The workload, the seed, the faults, the limits and the machines' sizes stay. Nodes keep their data on a disk of 32 GB, since those of 8 GB filled; the two that lose power cannot. The lab now writes half of each machine's memory once before the run.
 
-## What is next
+## Run 6: no better, on worse machines
 
-Ten million was not tried, because a step begins only when the one before has passed. `ten-million.yaml` has been given the shape that run 1 suggested, and has not been run in it. `twenty-three-million.yaml` still has the old shape, without 1,024 trainers or 24 shards.
+The program was `1ed9a8c0`. The machines were new ones of the same sizes. They had AVX-512, which run 5's lacked, but lost twice as much of their time. So **the two runs do not show what any change gained.** This one took 476 core-hours.
 
-1. Fix those two bugs, on one machine.
-2. Keep groups from a machine that has been slow again and again.
-3. Play the first step again.
+| | run 5 | run 6 | limit |
+|---|---|---|---|
+| million rows a second that the origin acknowledged, of 23.2: the minute before the faults; all 210 s | 20.7; 20.5 | 22.7; 20.4 | 98% |
+| the lab's `published_share`, which counts a call when its last row is acknowledged | **0.84** | **0.80** | 0.98 |
+| a row's publish before the faults: median; p99 | 363 ms; **13 s** | 289 ms; **141 s** | p99 of 250 ms |
+| mean staleness in the worse region, s: before the faults; whole run | **3.7**; 2.5 | **4.7**; 5.5 | 0.3 before |
+| `total_error` ×1e-6: the same | 1,359; 1,064 | 1,360; 1,602 | |
+| of that, rounding | 54 | 189 | |
+| longest stall of a publish | **39 s** | not measured; calls took up to 2 minutes | 3 s |
+| relays and hosts that failed a probe without a fault, of 147; those whose own log says that they refused | **129**; 22 | **147**; 16 | 0 |
+| rows that a lookup could not get | **12,721** | **168,403** | 0 |
+| fullest window of the budget | 0.93 | 0.67 | 1 |
+| rows in shared blocks | 74% | 88% | |
+| origin's µs a row, before the faults | 20.7 | 16.4 | |
+| leaders that stepped down without a hand-over | 124 | 11 | |
+| time stolen from origin machines: mean; worst | 7%; 53% | 16%; 71% | |
+| violations, in about 230 million rows checked | 0 | **52** | 0 |
 
-At these costs, in machines that are as busy as run 2's:
+One of run 6's 52 violations is a trainer machine that lost 72% of its time, fell 146 s behind, and had not finished its last checks when the machines had to be given back. So its 48th of the rows was never compared at the end. That machine also set the p99.
+The other 51 are [bug 1140](bugs/README.md): a row that was published again with the same value got a new version. No row was lost, and no wrong value was served.
 
-| | origin | relays and hosts | trainers | cores |
-|---|---|---|---|---|
-| 3 million, four regions | 168 | 223 | 56 | 447 |
-| 10 million, four regions, ten shards | 550 | 640 | 180 | 1,370 |
-| 23 million, two regions, 24 shards | 1,250 | 720 | 420 | 2,390 |
+**One of our changes was a regression.** The larger appends let a leader flood a slow follower with copies of one append, and two groups all but stopped for the first minute. [Where the time goes](where-the-time-goes.md) has that and the other causes.
+They were mended afterwards on one machine. **Those fixes have not run at this size,** since the two runs took 953 of the 1,000 core-hours that we had.
 
-Both later steps are over their limits, of 1,200 and 2,048 cores. The origin's process takes only 1.9 of a machine's 7 cores, and the tunnel and the room for slow machines take the rest.
-Trainers that publish once a second, as Larkfeed's do, would make larger parts than these, which publish 50 times a second. That should save the origin about a quarter.
+## Where the steps stand
+
+**No step has passed.** We spent the machines on two runs at the full rate, so the first step was not played again, and ten million has never run on the rebuilt code.
+In hindsight the second run came too soon: its changes were twenty minutes old, and one was wrong. The same hours would have paid for both smaller steps.
+
+| step | outcome |
+|---|---|
+| 3 million, four regions | All of it was carried, on 447 cores. The best p99 was 278 ms |
+| 10 million | Not run |
+| 23 million, two regions | 20.4 to 20.5 million were acknowledged over 210 s, and 22 to 23 million for over two minutes of run 6. Latency and staleness were ten to several hundred times over their limits |
+
+What limits it is not the sum of the cores: the origin was a third idle in both runs. It is that a trainer's call needs all 384 groups, and that among 128 such machines some group always has a leader or two followers that are losing half their time.
+
+1. **Move a seat off a machine that stays slow.** Today only the lead moves. A group with two slow members is slow whoever leads it.
+2. **Let origin nodes borrow each other's unused share of a link,** in place of [rounding more coarsely](slack-among-many-senders.md).
+3. **Make the first seconds cheap.** New log files sync ten times as slowly, and rows are exact until `auto` has chosen.
+4. Play the first step, and then the second. If machines with cores of their own can be had, play the third on those: it would tell Freshet's faults from its neighbours'.
 
 ## Notes for whoever plays it again
 
@@ -157,3 +184,4 @@ Trainers that publish once a second, as Larkfeed's do, would make larger parts t
 - A model of 8 GB was loaded in 90 to 130 s. The last checks took about 50 s.
 - The slices' results are the largest records, at about 1 MB each when compressed.
 - Origin nodes with disks of 8 GB warned that they could not keep all of their history.
+- Starting 323 machines took four and a half minutes, and loading 40 GB three more, most of it waiting for the slowest trainer machine. The run itself is a quarter of what is paid for.
