@@ -19,7 +19,7 @@ These were lost on paper, each to a history that breaks it. None was built.
 | The second copy also yields to tombstones | Members drop tombstones at different times. One that was cut off between the delete and the copy would write the row, and the others would not. Expiry's tombstones would also beat training. So a delete causes another refusal |
 | A yielded row is answered with the copy's own version, or the other writer's | The first is never reached, so a program that waits for it hangs. The second names other bytes. The refusal therefore takes a version of its own in the log, and that is the answer |
 
-Yielding by version has one blind spot: in a rounded table, a write of the same bytes keeps the old version. So while a second copy is expected, such writes take new versions.
+Yielding by version has one blind spot: in a rounded table, a write of the same bytes keeps the old version. So once another writer names a row of a second copy that is expected, such writes take new versions. At first the refusal alone was enough, which was [bug 1140](bugs/1140-slow-request-renews-unchanged-rows.md).
 
 ## What went wrong in building it
 

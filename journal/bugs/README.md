@@ -503,6 +503,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1041: [A relay that is starved of CPU takes its shard past the bound](1041-starved-relay-holds-its-shard-back.md) (fixed in part)
 - 900: [One stall failed batches that had half of their time left](900-one-stall-fails-batches.md)
 - 1120: [A `Ranker` trusted a tensor that was built from a weight's numbers](1120-weights-numbers-pass-for-a-mask.md) (fixed in part)
+- 1140: [One slow request gave new versions to unchanged rows that nobody shared](1140-slow-request-renews-unchanged-rows.md)
 - 901: [A few lookups with short deadlines made an idle host seem overloaded](901-hasty-lookups-hold-back-others.md)
 - 902: [A writer that shared hot rows with another hardly cleared its backlog](902-overtaken-lane-shrinks-its-window.md)
 - 930: [A host's lookups are slow while it replays the log](930-slow-lookups-during-a-replay.md)

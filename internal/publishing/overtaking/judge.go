@@ -55,9 +55,8 @@ type Judge struct {
 	pipelines          map[writerInEpoch]*pipeline
 	reservations       reservations
 	// turns has the time at which each writer's last reserved request was admitted.
-	turns map[writerInEpoch]time.Duration
-	// rewriteUntil is, for each table, when the last second copy that may yield stops being expected.
-	rewriteUntil map[row.Table]time.Duration
+	turns    map[writerInEpoch]time.Duration
+	rewrites rewrites
 	// awaited has the requests that may land although they were sent before an opening.
 	awaited []Awaited
 }
@@ -66,7 +65,7 @@ type Judge struct {
 func NewJudge() *Judge {
 	return &Judge{
 		writes: recentRows{keepFor: keepWritesFor}, deletes: recentRows{keepFor: keepDeletesFor},
-		openingsBeforeRead: map[row.Table]lastWriters{}, refusals: map[requestName]*refusal{}, rewriteUntil: map[row.Table]time.Duration{},
+		openingsBeforeRead: map[row.Table]lastWriters{}, refusals: map[requestName]*refusal{}, rewrites: newRewrites(),
 		pipelines: map[writerInEpoch]*pipeline{}, turns: map[writerInEpoch]time.Duration{},
 	}
 }
@@ -122,7 +121,7 @@ type Verdict struct {
 	Overtaken bool
 	// YieldAbove, unless zero, has the request leave alone the rows that other writers have given a higher version.
 	YieldAbove row.Version
-	// Rewrite has the request give new versions even to rows that have its bytes already. Otherwise a second copy could not see that they were written.
+	// Rewrite has the request give new versions even to rows that have its bytes already; see rewrites.go.
 	Rewrite bool
 	// NoteAbsent, unless nil, takes those rows that the request writes and that do not exist at the refusal's version. Call it before Answered.
 	NoteAbsent func([]row.Key)
@@ -166,7 +165,7 @@ func (j *Judge) Admit(now time.Duration, p entry.Publish, sent time.Duration) (v
 		j.reservations.release(r)
 		j.turns[r.writer] = now
 	}
-	verdict.Rewrite = p.Has(entry.SkipUnchanged) && now <= j.rewriteUntil[p.Table]
+	verdict.Rewrite = j.rewrites.admit(now, r) && p.Has(entry.SkipUnchanged)
 	j.writes.add(now, r, 0, int(p.Writes))
 	j.deletes.add(now, r, int(p.Writes), p.Len())
 	return verdict
@@ -228,7 +227,7 @@ func (j *Judge) refuse(now time.Duration, r request, earlier *refusal, forRows b
 	}
 	next.until = now + leastPatience + 2*took
 	if next.forRows {
-		j.rewriteUntil[r.Table] = max(j.rewriteUntil[r.Table], next.until)
+		j.rewrites.expect(now, r, next.until)
 	}
 	if j.openingsBeforeRead[r.Table].overtook(r) {
 		next.excuse = make(chan struct{})
@@ -267,7 +266,7 @@ func (j *Judge) Forget(now time.Duration) {
 	maps.DeleteFunc(j.pipelines, func(_ writerInEpoch, p *pipeline) bool { return p.forget(now) })
 	j.reservations.forget(now)
 	maps.DeleteFunc(j.turns, func(_ writerInEpoch, at time.Duration) bool { return now > at+leastPatience })
-	maps.DeleteFunc(j.rewriteUntil, func(_ row.Table, until time.Duration) bool { return now > until })
+	j.rewrites.forget(now, j.refusals)
 	j.awaited = slices.DeleteFunc(j.awaited, func(a Awaited) bool {
 		select {
 		case <-a.Done:
