@@ -1,6 +1,6 @@
 # The audit's false alarms, and a check that trusted the reader
 
-Two checkers had accused the product wrongly, and one had become weaker. A model that wrote none of the product's code replaced all three. Nobody else has read the replacements yet.
+Two checkers had accused the product wrongly, and one had become weaker. A model that wrote none of the product's code replaced all three. Another has since [read the replacements](a-second-reading-of-the-checkers.md).
 Each run below had two cores.
 
 ## A Python reader's refusals

@@ -39,4 +39,4 @@ In its worst 20 s, the average group aborted 970 requests for all reasons togeth
 - The fix has not run at that scale.
 
 **Tests.** `TestARowKeepsItsVersionBesideASlowRequestForOtherRows` runs real origin nodes, and failed first in the lab's words. It has the leader forget by a million rows. A copy that waited 12 s in their place failed and passed likewise.
-`TestSlowRequestsHaveNobodyRewriteRowsThatNobodyShares` failed first too. `TestEveryWriteThatASecondCopyMayYieldToIsRewritten` guards the old rule's purpose, and passes on both sides.
+`TestSlowRequestsHaveNobodyRewriteRowsThatNobodyShares` failed first too. `TestEveryWriteThatASecondCopyMayYieldToIsRewritten` and `TestASlowRequestLandsOverNoLaterWriteOfTheSameBytes` guard the old rule's purpose, and each catches a mutant.
