@@ -388,7 +388,7 @@ func strainLinks(r *run) {
 	r.chaos(length*3/4, 6, []mischief{cutLink, badLink, badLink}, []mischief{restartRegion, restartOrigin, freeze("origin", "relay"), crashLoop("origin", "relay")})
 }
 
-// tables follows docs/tables.md, and docs/freshness.md, "Switch it on".
+// tables follows docs/tables.md, and docs/sizing.md, "Switch it on".
 func tables(r *run) {
 	var faults sync.WaitGroup
 	defer faults.Wait()

@@ -101,7 +101,7 @@ It held both towers at that step, and a larger `max_step` about halved their los
 
 ### The plan beside the lab
 
-On the reference workload, from 0.6 to 1.4 of the budget and with raw rows, the mean of [`freshet plan`](../docs/freshness.md#how-much-budget-a-model-needs) was within 15% of the lab's.
+On the reference workload, from 0.6 to 1.4 of the budget and with raw rows, the mean of [`freshet plan`](../docs/sizing.md#how-much-budget-a-model-needs) was within 15% of the lab's.
 It was right each time about the target and the bound. With no skew it said 78 s, where the lab's first hour gave 53.
 
 With `--precision`, on the reference workload:
