@@ -35,4 +35,4 @@ Status takes a fresh sample, at most once a second, and none of a table that was
 Now ten weights count the row's writes in a Gray code, with one step of the grid for a set bit. That survives any grid, and moves one weight by one step for each write, so it hardly sways the controller.
 
 **`freshet plan`** calls the controller's model for the step and the errors, and its own fluid model, with the controller's bytes, for the staleness.
-[docs/freshness.md](../docs/sizing.md#how-much-budget-a-model-needs) compares it with the lab.
+[docs/sizing.md](../docs/sizing.md#how-much-budget-a-model-needs) compares it with the lab.
