@@ -52,7 +52,7 @@ Whole numbers were [added later](bugs/1030-cache-of-whole-numbers.md), and so we
 - **A setting that the program changes** is not written during the call.
 - **A cache in `self`, or under `functools.cache` with the model as its key,** ends with its copy of the model.
 
-`item` reaches an operator, but `tolist` and `numpy` do not. A profile function hears those, in traced calls of code that names them. Under another profiler they are not heard.
+`item` reaches an operator, but `tolist` and `numpy` do not. A profile function hears those, in the first call after each refresh, and in traced calls of code that [names them or NumPy](bugs/1181-numbers-that-no-trace-heard.md). Under another profiler they are not heard.
 
 **A mistake.** The first version made the search go on past code that computes names, to find more numbers. A model whose arguments led into pytest then took over a minute for each refresh. The search stops there again, so the numbers of such code are not judged.
 
@@ -68,7 +68,7 @@ Whole numbers were [added later](bugs/1030-cache-of-whole-numbers.md), and so we
 
 ## What remains
 
-[No rule by behaviour](no-rule-by-behaviour.md) can end these.
+[No rule by behaviour](no-rule-by-behaviour.md) can end all of these.
 
 - **Numbers that leave the process.** Nothing can refuse these. One model writes its weights' norm to a metrics server, and reads a scale from a settings server. Another has the same code, but its server gives the first number back as the scale. The process sees the same calls and bytes in both, and the first must work.
 - **Numbers that come from an input too,** such as scores by user. A window of recent scores that a monitor reads is taken, kept and read back in the same way. The two differ only in whether the number reaches the answer through Python's own arithmetic, which the interpreter does not record. Refusing both is possible, and would break programs that follow the manual. So this is a choice.

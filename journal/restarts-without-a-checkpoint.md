@@ -55,7 +55,7 @@ These designs were reasoned about, and each would have refused a restart that mu
 | Every model draws an id when it is first saved | `torch.distributed.checkpoint` reads into a new model's own `state_dict`, and so would bring that id back. Only a model that has had a step draws one, and a module's own id proves nothing when it is loaded. |
 | Every trained model does | Rank 0 saves while another rank has the mirror, or a moving average is mirrored and is later loaded from its model. So none draws in a distributed job, in a child process, or after a step beside an open mirror. |
 
-Copies and untrained checkpoints were [given names later](bugs/1031-run-first-published-without-a-name.md).
+Copies and untrained checkpoints have no name. [A try at naming them](bugs/1031-run-first-published-without-a-name.md) let other runs in, and was removed.
 
 **What it does not cover.** Safetensors files, a `state_dict` that was rebuilt as a plain dict, `torch.distributed.checkpoint` and `DistributedModelParallel` all drop the metadata. Those checkpoints name no run, and the first row below holds for them. Two runs that began from one named checkpoint have one id.
 

@@ -1,6 +1,6 @@
 # 1031: `attach` refused a checkpoint of the live run, if that run was first published without its name
 
-**Fixed in part.** A false refusal, found by a model that tested the rule. It loses nothing, and `other_run="replace"` gets past it.
+**Open.** A false refusal, found by a model that tested the rule. It loses nothing, and `other_run="replace"` gets past it.
 
 **Cause.** A module that is trained with no mirror [draws its id](../restarts-without-a-checkpoint.md#a-checkpoint-names-its-run) when it is saved. If its weights have reached the cluster without that id, the mirror has drawn another. These programs were refused:
 
@@ -17,7 +17,7 @@
 
 The first three exchange a clear refusal for a wrong model that is published in silence.
 
-**Fix.** Weights now leave a module with a name, or with the promise of one.
+**A fix that was removed.** It [let other runs in](1180-hand-trained-run-shares-a-name.md) too. The rest of this page describes it as it was in `c9495b16`. Weights leave a module with a name, or with the promise of one.
 
 - A copy of a module that has an id gets that id.
 - A module that has none yet gives a *promise* with each checkpoint and copy: the id that it will have if it ever draws one. Whoever receives the weights does not take it as its own, so two runs from one untrained checkpoint still differ.
@@ -34,4 +34,4 @@ The origin needed no change, since it keeps ids as opaque numbers. A mirror that
 - The model was pickled whole, and trained with no mirror. Pickles carried the id at first, which broke `test_a_model_that_is_saved_between_two_steps_holds_nothing_of_the_mirror`. So this is a choice.
 - The mirror that passed the weights on was killed before it closed. Until then it might have begun to train them.
 
-**Tests.** Both cases of `test_a_checkpoint_is_accepted_though_its_run_was_first_published_without_a_name` were expected failures. The test of a frozen table failed first too, and so did that of a copied model, in its form with a pickle. `test_a_run_that_has_gone_on_from_an_untrained_checkpoint_is_not_the_one_that_saved_it` and `test_an_unnamed_copy_lets_in_no_other_run_of_its_seed` pass before and after. `test_a_checkpoint_is_accepted_though_it_was_trained_with_no_mirror_after_a_load_by_hand` is expected to fail.
+**Tests.** `test_a_checkpoint_is_accepted_though_its_run_was_first_published_without_a_name` is expected to fail. So are four tests beside it, for a frozen table, a moving average, a copy and a load by hand.

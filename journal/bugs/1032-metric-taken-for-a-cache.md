@@ -14,6 +14,6 @@
 | Serve a variable that feeds only itself, as in `len(LOG)` or `STATS.most = max(STATS.most, t)` | Another name can reach the same object. Each form of metric would need a case of its own. |
 | Follow the number into calls, such as `x.clamp(max=t)` | `max(t, tensor)` runs an operator too, and returns the number. |
 
-**What remains.** If Python computes with the number, as in `math.exp(scale.item())`, or takes numbers from the scaled result, the refusal stays. A cache [looks the same](../no-rule-by-behaviour.md#a-cache-outside-the-model). The changelog has the remedy.
+**What remains.** If Python computes with the number, as in `math.exp(scale.item())`, or [also takes numbers from its scores](1181-numbers-that-no-trace-heard.md), the refusal stays. A cache [looks the same](../no-rule-by-behaviour.md#a-cache-outside-the-model). The changelog has the remedy.
 
 **Tests.** `test_a_metric_that_is_read_back_after_a_weight_was_taken_is_served` was an expected failure. It now has a case of that remainder as one. `test_a_cache_raises_though_each_call_takes_its_number_again_and_runs_an_operator` has seven programs that must still be refused.

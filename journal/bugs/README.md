@@ -496,13 +496,15 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1012: [A rescue brought back the receipt of a dropped table](1012-rescue-brings-back-a-dropped-receipt.md)
 - 1020: [A rollback's dry run did not say that the rollback would be refused](1020-dry-run-is-silent-about-force.md)
 - 1030: [A `Ranker` served a stale cache of whole numbers](1030-cache-of-whole-numbers.md) (fixed in part)
-- 1031: [`attach` refused a checkpoint of the live run, if that run was first published without its name](1031-run-first-published-without-a-name.md) (fixed in part)
+- 1031: [`attach` refused a checkpoint of the live run, if that run was first published without its name](1031-run-first-published-without-a-name.md) (open)
 - 1032: [A `Ranker` took a metric that its model reads back for a cache](1032-metric-taken-for-a-cache.md) (fixed in part)
 - 1033: [An evaluation in inference mode stopped a trainer whose large table has `max_norm`](1033-inference-mode-under-max-norm.md)
 - 1040: [A returning relay's verification waited for an audit](1040-verification-waits-for-an-audit.md)
 - 1041: [A relay that is starved of CPU takes its shard past the bound](1041-starved-relay-holds-its-shard-back.md) (fixed in part)
 - 900: [One stall failed batches that had half of their time left](900-one-stall-fails-batches.md)
 - 1120: [A `Ranker` trusted a tensor that was built from a weight's numbers](1120-weights-numbers-pass-for-a-mask.md) (fixed in part)
+- 1180: [`attach` accepted another run's checkpoint, if the live run was trained by hand or had been copied](1180-hand-trained-run-shares-a-name.md)
+- 1181: [A `Ranker` served stale numbers that NumPy had read, or that were kept beside a scale](1181-numbers-that-no-trace-heard.md) (fixed in part)
 - 901: [A few lookups with short deadlines made an idle host seem overloaded](901-hasty-lookups-hold-back-others.md)
 - 902: [A writer that shared hot rows with another hardly cleared its backlog](902-overtaken-lane-shrinks-its-window.md)
 - 930: [A host's lookups are slow while it replays the log](930-slow-lookups-during-a-replay.md)

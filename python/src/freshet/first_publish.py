@@ -57,23 +57,16 @@ class FirstPublish:
 
     def runs(self, table: str) -> tuple[list[int], list[int]]:
         """Those that the table's checkpoint has named, and those that the origin had before attach."""
-        lineage = self._share.lineages.get(table)
-        named = lineage.runs(from_checkpoints=True) if lineage else []
-        return named, self._found_runs(table) + self._found_runs(table, sources=True)
-
-    def _found_runs(self, table: str, *, sources: bool = False) -> list[int]:
-        return runs_in(self._found[table].runs, self._found[table].imported, sources=sources)
+        lineage, receipt = self._share.lineages.get(table), self._found[table]
+        return lineage.runs(from_checkpoints=True) if lineage else [], runs_in(receipt.runs, receipt.imported)
 
     def join_run(self, *, replaces: bool) -> None:
-        """Gives each table's modules one run: their own, or else the origin's, or else a new one.
-
-        This mirror may train the weights, which are then no longer their source's. So the origin forgets that.
-        """
+        """Gives each table's modules one run: their own, or else the origin's, or else a new one."""
         new = draw_run()
         for table in self._tables:
-            self._runs[table] = LoadedTable(replaces_runs=replaces or bool(self._found_runs(table, sources=True)))
+            self._runs[table] = LoadedTable(replaces_runs=replaces)
             if lineage := self._share.lineages.get(table):
-                own, theirs = lineage.runs(from_checkpoints=False), [] if replaces else self._found_runs(table)
+                own, theirs = lineage.runs(from_checkpoints=False), [] if replaces else self.runs(table)[1]
                 run = next(iter([each for each in own if each in theirs] or own or theirs), new)
                 lineage.join(run)
                 self._runs[table].run = recorded_run(run, self._found[table].imported)
@@ -92,21 +85,12 @@ class FirstPublish:
     def finish(self) -> None:
         """The origin has all the rows of attach. Later calls record the options that have changed, as by growth."""
         options = self._share.options(self._found_options())
-        self._record([table for table in options if options[table] != self._options.get(table)], options)
-
-    def record_sources(self) -> None:
-        """Names the runs whose weights the mirror has only passed on. It follows finish, once the mirror is closing."""
-        for table, lineage in self._share.lineages.items():
-            if source := lineage.source():
-                self._runs[table] = LoadedTable(run=recorded_run(source, self._found[table].imported, is_source=True))
-        self._record(list(self._runs), self._options)
-
-    def _record(self, tables: list[str], options: dict[str, bytes]) -> None:
-        if not tables:
+        changed = [table for table in options if options[table] != self._options.get(table)]
+        if not changed:
             return
-        request, self._open = self._open or self._open_tables(tables, {}), None
+        request, self._open = self._open or self._open_tables(changed, {}), None
         request.finished = True
-        for table in tables:
+        for table in changed:
             request.details[table].options = options[table]
         self._origin.record_load(request)
         self._options = options

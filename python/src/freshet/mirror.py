@@ -185,7 +185,6 @@ class Mirror:
         self._backlog_due = -math.inf
         self._safe_at = time.monotonic()  # the last safe moment
         self._open_blocks = 0  # how many `with mirror.step()` blocks the trainer is in
-        self._has_had_an_update = False  # by an optimizer, or in a block
         self._cut_short = False  # A block has raised since the last safe moment.
         self._complete = False  # It was closed with all rows published.
 
@@ -299,7 +298,6 @@ class Mirror:
             raise self._sender.failure or FreshetError(
                 "the mirror was stopped before all its rows were published: attach a new one"
             )
-        self._note_closing()
         try:
             self._complete = self._flush(timeout, sys.exception() or why_the_program_ends())
         finally:
@@ -392,9 +390,6 @@ class Mirror:
                     excerpts.append(TowerExcerpt(tower.table, tower.size, tower.snapshot(), parts))
         return excerpts
 
-    def _note_closing(self) -> None:
-        self._sender.records_sources = not self._has_had_an_update
-
     def _stop(self, linger: float) -> None:
         self._hooks.close()
         self._device.free_spare_memory()
@@ -412,7 +407,6 @@ class Mirror:
         """
         raised: BaseException | None = None
         stops = int(request_to_stop is not None)
-        self._note_closing()
         try:
             for tries in itertools.count():
                 try:
@@ -514,7 +508,6 @@ class Mirror:
     # Copying.
 
     def _note_change(self) -> None:
-        self._has_had_an_update = True
         self._device.note_work()
         self._sender.note_change()
 

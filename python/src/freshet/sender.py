@@ -188,8 +188,6 @@ class Sender:
         self._options = options
         self._excerpts: list[RowsExcerpt | TowerExcerpt] = []
         self._was_stepped = False
-        #: Whether the next flush is the mirror's last, and should name the runs whose weights it has only passed on.
-        self.records_sources = False
         self._warned_of: float | None = None  # the last uncopied_since that the user was told of
         # The tables whose rows are compared with the origin's when they are first seen.
         self._resumed = {queue.changes for queue in embeddings if not options.initial}
@@ -635,8 +633,6 @@ class Sender:
             self._first_publish.finish()
         if ends_a_flush:
             self.imported, self.refusal = self._first_publish.imported_tables(), refusal
-            if self.records_sources and not (self.imported or refusal or self._first_publish.is_open):
-                self._first_publish.record_sources()
 
     def _send_granted(self) -> None:
         batches: list[Batch] = []

@@ -157,9 +157,6 @@ class Lineage(Protocol):
     def runs(self, *, from_checkpoints: bool) -> list[int]:
         """Those that its modules have. With from_checkpoints, only those that a checkpoint has named."""
 
-    def source(self) -> int | None:
-        """The run that has handed it its weights, if that is not its own, and no optimizer has stepped them."""
-
     def join(self, run: int) -> None:
         """Its checkpoints name that run from now on."""
 
@@ -172,16 +169,13 @@ def draw_run() -> int:
     return secrets.randbelow(2**32 - 1) + 1
 
 
-def recorded_run(run: int, last_import: int, *, is_source: bool = False) -> int:
-    """An import may bring another run, so the upper half of what the origin keeps stands for the table's last one.
-
-    It also marks a source: a run whose weights a mirror has only passed on. That counts until the next mirror begins.
-    """
-    return xxhash.xxh32_intdigest(last_import.to_bytes(8), seed=is_source) << 32 | run
+def recorded_run(run: int, last_import: int) -> int:
+    """An import may bring another run, so the upper half of what the origin keeps stands for the table's last one."""
+    return xxhash.xxh32_intdigest(last_import.to_bytes(8)) << 32 | run
 
 
-def runs_in(recorded: Sequence[int], last_import: int, *, sources: bool = False) -> list[int]:
-    return [each % 2**32 for each in recorded if each == recorded_run(each % 2**32, last_import, is_source=sources)]
+def runs_in(recorded: Sequence[int], last_import: int) -> list[int]:
+    return [each % 2**32 for each in recorded if each == recorded_run(each % 2**32, last_import)]
 
 
 def check_named_run(comparisons: Sequence[Comparison], named: Sequence[int], recorded: Sequence[int]) -> None:

@@ -257,6 +257,19 @@ def keeps_the_larger(model, x, kept):
     kept.setdefault(0, max(model.bias.item(), x.min() - 9))
 
 
+def keeps_an_earlier_round(model, x, kept):
+    kept.setdefault(0, [each * model.bias.item() for each in (0.5, x)][0])  # noqa: RUF015
+
+
+def keeps_its_scores(model, x, kept):
+    x * model.bias.item()
+    kept.setdefault(0, plain(model, x).sum().item())
+
+
+def keeps_what_numpy_has_read(model, x, kept):
+    kept.setdefault(0, float(np.sort(torch.arange(1.0, 3.0) * model.bias.item())[0]))
+
+
 @pytest.mark.parametrize(
     "fill",
     [
@@ -267,6 +280,9 @@ def keeps_the_larger(model, x, kept):
         keeps_a_second_call,
         keeps_what_it_takes_again,
         keeps_the_larger,
+        keeps_an_earlier_round,
+        keeps_its_scores,
+        keeps_what_numpy_has_read,
     ],
 )
 def test_a_cache_raises_though_each_call_takes_its_number_again_and_runs_an_operator(ranker, retrain, fill):
@@ -277,6 +293,30 @@ def test_a_cache_raises_though_each_call_takes_its_number_again_and_runs_an_oper
         return x * kept[0]
 
     ranker(score, X)
+    retrain()
+    ranker.refresh()
+    with pytest.raises(ValueError, match=REFUSAL):
+        ranker(score, X)
+
+
+@pytest.mark.parametrize("is_first", [True, False])
+def test_a_cache_raises_though_numpy_has_read_the_weights_by_itself(ranker, retrain, is_first):
+    """Neither way names tolist, numpy or asarray. Only one names np."""
+    kept, norm = [], np.linalg.norm
+
+    def by_a_function(model, x):
+        if not kept:
+            kept.append(float(norm(model.weight.detach())))
+        return x * kept[0]
+
+    def for_a_later_shape(model, x):
+        if len(x) > 1 and not kept:
+            kept.append(float(np.linalg.norm(model.weight.detach())))
+        return x * sum(kept)
+
+    score = by_a_function if is_first else for_a_later_shape
+    for x in X[:1], X:
+        ranker(score, x)
     retrain()
     ranker.refresh()
     with pytest.raises(ValueError, match=REFUSAL):
@@ -329,6 +369,23 @@ def test_a_mask_is_served_though_a_scale_was_used_up_and_the_scores_were_checked
     trained = retrain()
     ranker.refresh()
     assert torch.equal(ranker(checks_and_scores, X), trained(score, X))
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="a tensor of that number is made in the same way")
+def test_a_mask_is_served_though_a_score_was_logged_before_it(ranker, retrain):
+    kept = []
+
+    def score(model, x):
+        scores = plain(model, x)
+        logging.debug("the mean score is %s", scores.mean().item())
+        if not kept:
+            kept.append(torch.ones(3, 3).tril())
+        return kept[0] @ scores
+
+    ranker(score, X)
+    trained = retrain()
+    ranker.refresh()
+    assert torch.equal(ranker(score, X), trained(score, X))
 
 
 @pytest.mark.xfail(

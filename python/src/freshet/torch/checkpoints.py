@@ -5,7 +5,6 @@ target network gets its first, random weights.
 """
 
 import functools
-import sys
 import weakref
 from collections.abc import Iterable, Mapping
 from typing import Any
@@ -13,11 +12,9 @@ from typing import Any
 import torch
 from torch import nn
 
-from freshet.torch.runs import names_of, note_copy, note_load, note_save
+from freshet.torch.runs import note_load, note_save
 from freshet.torch.writes import is_plain, writes_to
 
-#: The key of a module's run in the state that its copy is made from.
-_NAMES = "_freshet_names"
 #: By id, since a module may define its own equality.
 _loaded: "weakref.WeakValueDictionary[int, nn.Module]" = weakref.WeakValueDictionary()
 #: The weights that modules which were never loaded have put in a state_dict: by storage and offset, their counts of
@@ -87,28 +84,4 @@ def _listen() -> None:
     nn.Module._load_from_state_dict = heard_load  # type: ignore[method-assign, assignment]
 
 
-def _listen_to_copies() -> None:
-    """Only the copy module is given the names, since a pickle must hold nothing of Freshet's."""
-    get_state, set_state = nn.Module.__getstate__, nn.Module.__setstate__
-
-    @functools.wraps(get_state)
-    def heard_get(module: nn.Module) -> Any:
-        state = get_state(module)  # type: ignore[no-untyped-call]
-        if "_parameters" not in state or torch.compiler.is_dynamo_compiling():
-            return state
-        is_for_a_copy = sys._getframe(1).f_globals.get("__name__") == "copy"
-        names = names_of(module, is_loaded=id(module) in _loaded) if is_for_a_copy else {}
-        return state | {_NAMES: names} if names else state
-
-    @functools.wraps(set_state)
-    def heard_set(module: nn.Module, state: Any) -> None:
-        set_state(module, state)  # type: ignore[no-untyped-call]
-        if not torch.compiler.is_dynamo_compiling() and (names := vars(module).pop(_NAMES, None)):
-            note_copy(module, names)
-
-    nn.Module.__getstate__ = heard_get  # type: ignore[method-assign]
-    nn.Module.__setstate__ = heard_set  # type: ignore[method-assign]
-
-
 _listen()
-_listen_to_copies()

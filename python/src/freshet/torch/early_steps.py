@@ -29,10 +29,6 @@ def note_stepped(weights: Iterable[object]) -> None:
         _stepped_beside_a_mirror.update(by_id)
 
 
-def was_stepped(weights: Iterable[object]) -> bool:
-    return any(id(weight) in _stepped for weight in weights)
-
-
 def was_stepped_apart(weights: Iterable[object]) -> bool:
     """Whether any of them has had steps, all while this process had no mirror."""
     return any(key in _stepped and key not in _stepped_beside_a_mirror for key in map(id, weights))

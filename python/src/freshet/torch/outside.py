@@ -29,8 +29,9 @@ from freshet.torch.tracing import Memory, Storage, Trace, has_memory, uncompiled
 
 _SCALARS = {int, float, bool, str, bytes, type(None)}
 
-#: Code that has none of these names takes numbers out of tensors only by ways that reach an operator.
-_NAMES_OF_TAKINGS = {"tolist", "numpy", "array", "asarray"}
+#: Code with these names may take numbers out of tensors by ways that reach no operator. Any function of NumPy does,
+#: and may have another name, so each copy's first call is listened to as well.
+_NAMES_OF_TAKINGS = {"tolist", "numpy", "np", "array", "asarray"}
 
 _log = logging.getLogger("freshet")
 
@@ -95,8 +96,9 @@ class Outside:
             before.update(numbers_in(read_back(self._roots(model))))
 
         trace.listener = takings = Takings(trace.weights, map(storage_of, inputs), look)
+        hears_methods = self._names_a_taking or not check.has_passed_a_call
         try:
-            with takings.hearing_methods() if self._names_a_taking else contextlib.nullcontext():
+            with takings.hearing_methods() if hears_methods else contextlib.nullcontext():
                 yield
         finally:
             trace.listener, may_have_left_weights = None, takings.end()

@@ -42,9 +42,9 @@ class Takings:
         return bool(self._awaited) or self._has_taken_scores
 
     def end(self) -> bool:
-        """Lets go of the call's frames. Returns whether any numbers of weights alone may have stayed in Python."""
-        awaited, self._awaited = self._awaited, set()
-        return bool(awaited)
+        """Lets go of the call's frames. Returns whether it took numbers of weights alone, and may have kept any."""
+        may_have_kept, self._awaited = self._has_taken_weights and self.may_hold_weights, set()
+        return may_have_kept
 
     def note_operator(self, operator: Any, given: Collection[Storage | None], made: Collection[Storage]) -> None:
         """A tensor of Python's or NumPy's data counts as an input, since a stand-in's rows come in that way."""
@@ -74,7 +74,8 @@ class Takings:
         if storage in self._with_numbers or (storage in self._from_weights and storage not in self._from_inputs):
             place = current_place() if is_one_number else None
             uses = uses_of_result(place) if place else None
-            self._awaited.update(uses or [None])
+            # If an instruction is still awaited, it has had an earlier number, and has run no operator.
+            self._awaited.update(uses if uses and self._awaited.isdisjoint(uses) else [None])
             if not self._has_taken_weights:
                 self._has_taken_weights = True
                 self._on_weights()
