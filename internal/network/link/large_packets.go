@@ -21,8 +21,6 @@ const (
 	justOpened = 2 * time.Second
 	// stallsInARow is how many connections must end so, each opened after the last had ended.
 	stallsInARow = 3
-	// A connection that has delivered provingBytes has had large packets among them.
-	provingBytes = 1 << 20
 )
 
 // stallWatch follows one connection's counters.
@@ -67,14 +65,6 @@ func (l *permit) judgeStall(now time.Duration) {
 		l.throttle.holes[l.site] = &hole{stalls: 1, lastAt: now}
 	case l.stall.openedAt >= h.lastAt:
 		h.stalls, h.lastAt = h.stalls+1, now
-	}
-}
-
-// disproveHole forgets a site's stalls once a connection that opened after them works. An older one may only take another path.
-// The throttle's lock is held.
-func (l *permit) disproveHole() {
-	if h := l.throttle.holes[l.site]; h != nil && l.stall.openedAt >= h.lastAt && l.stall.last.Acked >= provingBytes {
-		delete(l.throttle.holes, l.site)
 	}
 }
 

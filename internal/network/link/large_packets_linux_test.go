@@ -74,25 +74,3 @@ func TestOnlyAStallWhileSmallPacketsPassIsBlamedOnSize(t *testing.T) {
 		}
 	}
 }
-
-func TestTheWarningOfLargePacketsEndsOnceANewConnectionCarriesThem(t *testing.T) {
-	const stalledAt = time.Minute
-	for name, c := range map[string]struct {
-		site     string
-		openedAt time.Duration
-		acked    uint64
-		warns    bool
-	}{
-		"a new connection works":   {"eu", stalledAt + time.Second, provingBytes, false},
-		"it has only said hello":   {"eu", stalledAt + time.Second, 2000, true},
-		"an older one works":       {"eu", stalledAt - time.Second, provingBytes, true},
-		"one to another site does": {"asia", stalledAt + time.Second, provingBytes, true},
-	} {
-		all := &throttle{holes: map[string]*hole{"eu": {stalls: stallsInARow, lastAt: stalledAt}}}
-		l := &permit{throttle: all, site: c.site, stall: stallWatch{openedAt: c.openedAt, last: budget.Counters{Acked: c.acked}}}
-		l.disproveHole()
-		if err := all.lostLargePackets(stalledAt + 2*time.Second); (err != nil) != c.warns {
-			t.Errorf("%s: the warning is %v", name, err)
-		}
-	}
-}

@@ -160,7 +160,6 @@ func (l *permit) observe() {
 		l.observedAt = clock.Now()
 		l.flow.Observe(l.observedAt, counters)
 		l.stall.observe(l.observedAt, counters)
-		l.disproveHole()
 		queued := counters.Unsent + counters.Unacked
 		l.hasQueue, l.bytesRead = queued > 0, 0
 		if queued > quietBytes {
