@@ -96,9 +96,9 @@ The rule about lagging allows 2.4 s, and compares frontiers, which show no lag w
 
 Neither fix has been run on separate machines.
 
-## `sick-relay` failed
+## `sick-relay` failed on a stalling disk, and passed in memory
 
-It was played once, with `--size 32MB --regions 2 --shards 1 --seed 9501`, on three cores of a busy machine. The program lacked the rule about lagging, and the one about a robbed witness. No verdict was one of theft, and none named a sound relay.
+It was first played with `--size 32MB --regions 2 --shards 1 --seed 9501`, on three cores of a busy machine. The program lacked the rule about lagging, and the one about a robbed witness. No verdict was one of theft, and none named a sound relay.
 
 | fault | rows that failed | changes of importer, of at most 4 |
 |---|---|---|
@@ -109,7 +109,10 @@ It was played once, with `--size 32MB --regions 2 --shards 1 --seed 9501`, on th
 
 From just after the slow card's fault until the end, the machine's own disk kept stalling under other work. All four relays, in both regions, said that they took no rows until their folders could note them, and at last every host refused.
 That is the likely cause, but it is not proved. The slow disk was then played alone, on `4cdef8e7` and with all these rules, side by side. Every host stayed ready in both, but both were stopped before their last checks.
-The scenario has to be played again on a quiet disk.
+
+It was then played once more, with the same flags and `--folders memory`, on three cores that were 52% busy. The program had all the rules, and the fixes of bugs 1150 and 1151.
+It passed: no row failed, and each of the six faults changed the importer twice. That fits the disk as the cause, but both the disk and the program differ between the two runs.
+One target was missed. While the relay lost large packets, status also named another node for 74% of the time, against 10%, [just as before these rules](bugs/267-verdicts-of-sickness.md).
 
 ## What still stands in the way
 
