@@ -114,6 +114,11 @@ It was then played once more, with the same flags and `--folders memory`, on thr
 It passed: no row failed, and each of the six faults changed the importer twice. That fits the disk as the cause, but both the disk and the program differ between the two runs.
 One target was missed. While the relay lost large packets, status also named another node for 74% of the time, against 10%, [just as before these rules](bugs/267-verdicts-of-sickness.md).
 
+## Moves among other faults
+
+The audit was played against a copy of that program in which each relay, at random times, said for 5 to 14 s that it was robbed and behind. No CPU was really taken, and the copy is not in the repository.
+`change-relays`, `together`, `falling-behind` and `audits` held, once each with seed 1150, through about 70 verdicts of theft. No lookup failed in the first two, which change relays, switch releases and roll back.
+
 ## What still stands in the way
 
 1. **When both relays are starved, falling behind still costs more than keeping up.** A host's sessions left the log in some of those runs, and it then got almost no rows until the theft ended, perhaps because only one connection may catch up at a time.
