@@ -504,7 +504,6 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1130: [`release create` accepted a release that would pass `origin.capacity`](1130-release-past-the-capacity.md)
 - 1140: [One slow request gave new versions to unchanged rows that nobody shared](1140-slow-request-renews-unchanged-rows.md)
 - 900: [One stall failed batches that had half of their time left](900-one-stall-fails-batches.md)
-- 1120: [A `Ranker` trusted a tensor that was built from a weight's numbers](1120-weights-numbers-pass-for-a-mask.md) (fixed in part)
 - 1180: [`attach` accepted another run's checkpoint, if the live run was trained by hand or had been copied](1180-hand-trained-run-shares-a-name.md)
 - 1181: [A `Ranker` served stale numbers that NumPy had read, or that were kept beside a scale](1181-numbers-that-no-trace-heard.md) (fixed in part)
 - 1150: [Every host was compared when an import returned after a verdict](1150-hosts-compare-when-an-import-returns.md)
