@@ -267,6 +267,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A check of the checkers and tests that changed with receipts and resumes](a-check-of-changed-checkers.md)
 - [The audit's false alarms, and a check that trusted the reader](the-audits-false-alarms.md)
 - [A second reading of the checkers](a-second-reading-of-the-checkers.md)
+- [A record of clients through faults, after the changes for the full rate](a-record-after-the-full-rate.md)
 - [A check of the arguments about freezes, imports and checkpoints, and of the tests beside them](a-check-of-the-last-arguments.md)
 - [Tries at breaking the C library, the names of runs and the rule for numbers](tries-against-the-clients-again.md)
 - [The region's simulations on many seeds](many-seeds.md)
