@@ -496,7 +496,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1012: [A rescue brought back the receipt of a dropped table](1012-rescue-brings-back-a-dropped-receipt.md)
 - 1020: [A rollback's dry run did not say that the rollback would be refused](1020-dry-run-is-silent-about-force.md)
 - 1030: [A `Ranker` served a stale cache of whole numbers](1030-cache-of-whole-numbers.md) (fixed in part)
-- 1031: [`attach` refused a checkpoint of the live run, if that run was first published without its name](1031-run-first-published-without-a-name.md) (fixed in part)
+- 1031: [`attach` refused a checkpoint of the live run, if that run was first published without its name](1031-run-first-published-without-a-name.md) (open)
 - 1032: [A `Ranker` took a metric that its model reads back for a cache](1032-metric-taken-for-a-cache.md) (fixed in part)
 - 1033: [An evaluation in inference mode stopped a trainer whose large table has `max_norm`](1033-inference-mode-under-max-norm.md)
 - 1040: [A returning relay's verification waited for an audit](1040-verification-waits-for-an-audit.md)
@@ -504,6 +504,9 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1130: [`release create` accepted a release that would pass `origin.capacity`](1130-release-past-the-capacity.md)
 - 1140: [One slow request gave new versions to unchanged rows that nobody shared](1140-slow-request-renews-unchanged-rows.md)
 - 900: [One stall failed batches that had half of their time left](900-one-stall-fails-batches.md)
+- 1120: [A `Ranker` trusted a tensor that was built from a weight's numbers](1120-weights-numbers-pass-for-a-mask.md) (fixed in part)
+- 1180: [`attach` accepted another run's checkpoint, if the live run was trained by hand or had been copied](1180-hand-trained-run-shares-a-name.md)
+- 1181: [A `Ranker` served stale numbers that NumPy had read, or that were kept beside a scale](1181-numbers-that-no-trace-heard.md) (fixed in part)
 - 1150: [Every host was compared when an import returned after a verdict](1150-hosts-compare-when-an-import-returns.md)
 - 1151: [One late moment moved a robbed relay's import](1151-one-late-moment-moves-an-import.md)
 - 1160: [Copies of one append filled a slow follower's connection](1160-probes-fill-the-connection.md)
