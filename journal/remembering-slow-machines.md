@@ -64,5 +64,6 @@ The model gives the same figures after these changes (143 and 494 ms), and they 
 
 - **A group with two robbed followers is slow whoever leads it.** In that run such groups committed in 279 ms at the median, against 48. Seats do not move for slowness, and a slow follower does not prefer the groups that need it for a quorum.
 - Each machine's first burst still delays all trainers for a second or two. With 128 machines that alone is over 1% of the time, so the model misses 250 ms there.
-- `sick-origin` was not played after these changes. Four of its faults were tried at once on four cores, which overloaded them and shows nothing.
+- After these changes `sick-origin` at 32 MB failed no row, and [missed one limit of ten](bugs/1162-warning-outlasts-lost-packets.md), for a warning that has nothing to do with them.
+- [The second run on 128 machines](where-the-time-goes.md#run-2) had 11 step-downs and half as many groups shed, but a longer tail.
 - A node that sheds two groups within a second may give both to one heir, whose report is that old.

@@ -510,6 +510,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1151: [One late moment moved a robbed relay's import](1151-one-late-moment-moves-an-import.md)
 - 1160: [Copies of one append filled a slow follower's connection](1160-probes-fill-the-connection.md)
 - 1161: [A slow stand-in kept seven groups, because too many of its peers were unwell](1161-slow-stand-in-keeps-its-groups.md)
+- 1162: [The warning of lost large packets outlasts the fault by a minute](1162-warning-outlasts-lost-packets.md) (open)
 - 1170: [A publisher with many open calls gets its refusals slowly](1170-refusals-come-one-at-a-time.md) (open)
 - 901: [A few lookups with short deadlines made an idle host seem overloaded](901-hasty-lookups-hold-back-others.md)
 - 902: [A writer that shared hot rows with another hardly cleared its backlog](902-overtaken-lane-shrinks-its-window.md)
