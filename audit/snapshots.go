@@ -131,6 +131,7 @@ func (r *run) awaitCensusFor(limit time.Duration) (rows []Seen) {
 
 // snapshots follows docs/snapshots.md: exports beside running trainers and rollbacks to them, while origin nodes fail.
 func snapshots(r *run) {
+	r.insist("P46", "release", "complete", baseRelease) // Otherwise an import asks before it deletes rows. See docs/tables.md.
 	defer r.inBackground(func() {
 		r.chaos(length, 3, []mischief{restart("origin"), badFolder("origin"), isolate("origin"), loseAcknowledgements}, []mischief{restart("host", "relay"), cutLink})
 	})()
