@@ -1,7 +1,7 @@
 # A record of clients through faults, after the changes for the full rate
 
 The work for [the full rate](the-full-rate.md) changed how slow leaders hand over, how large an append is, how clients find leaders, and the buffers in which they encode rows.
-A model that had written none of Freshet read those changes, recorded what clients sent and got back while nodes failed, and checked the record. It found no loss and no wrong answer, and one slowdown, [1170](bugs/1170-refusals-come-one-at-a-time.md).
+A model that had written none of Freshet read those changes, recorded what clients sent and got back while nodes failed, and checked the record. Three runs showed no loss and no wrong answer, and [a fourth gave no usable verdict](#a-fourth-run-failed-the-checker). It found one slowdown, [1170](bugs/1170-refusals-come-one-at-a-time.md).
 The recorder uses only the `freshet` program and the public Go client. It is not in this repository: [the audit](../audit/README.md) is the check that is kept.
 
 ## The promises, and how each was checked
@@ -51,6 +51,14 @@ Each run also plants 17 false entries in its own record. Each of the three runs 
 - Extra bytes were added to a window that had room for them, so that was no breach. The plant now takes the fullest window 0.1% over.
 - An "older" value for the rollback was the right one, since its group had been paused. The plant now takes one that had been replaced.
 - **A true value under a wrong version passed, and that was the checker's fault.** It allowed a rescued value under any version. It now asks for one above all from before the rescue. The three records were not kept, so they were judged only by the looser rule.
+
+## A fourth run failed the checker
+
+That was `23e3ebbf`, with the programs of `da31f80e`, on a machine that had lost a fifth of its time to theft. It reported 896 calls of trainers that should have been shut out, 416,695 unpublished answers and 2,401 rows that the rescue had got wrong.
+
+The likely cause is the checker. Some trainers from before the rollback missed the recorder's signal to stop, and went on to the new release when it was promoted. A rollback shuts writers out only of its own release.
+But the checker took all their later calls out of the record, so their rows seemed to come from nowhere. The three calls that it printed came a second after the promotion, and the six rows are of the new release. No other check failed.
+The record was not kept, so the rest could not be judged again. The checker now shuts them out of that release only, and keeps the record of a run that fails.
 
 ## Not covered
 
