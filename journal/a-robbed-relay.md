@@ -127,3 +127,9 @@ The audit was played against a copy of that program in which each relay, at rand
 3. **A theft of under three eighths moves nothing,** and neither does one that the kernel does not report. Moving only some partitions would help there.
 4. **The new importer does not wait for the old one's last rows,** so each of them begins its feed again. A change of relays has [a handover](../internal/feeding/importer/handover.go) that avoids this, and a verdict has none.
 5. **A robbed relay must still follow its sibling.** One that cannot goes stale and refuses, and its sibling pays for sending it raw rows.
+
+## On a machine that is robbed itself
+
+Later the machine that runs the tests began to lose a fifth of its time or more. `TestARelayThatHasBeenRepairedGetsItsWorkBack` then skipped itself in most tries, since a relay behind a wrong MTU was not found sick within a minute. It had passed an hour before.
+Every relay in that test reads the same machine's stolen time, so they all count as robbed, and lateness then moves no work. That is read from the code, and was not shown by an experiment: the test also needs four cores, and was short of them.
+That rule showed no gain by itself. Try taking it out first.

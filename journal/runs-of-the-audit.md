@@ -3,6 +3,19 @@
 The audit records what clients send and get back while nodes fail under load, and checks the record against [the promises](../audit/promises.md).
 It is in [audit/](../audit/README.md), and was written from the documents and the `.proto` files. The newest run is first.
 
+## Most of the audit at 74a9892c
+
+This was the first long run on the rebuilt code, with seed 70110, and seven scenarios at a time on 14 cores. **Of 108 scenarios, 78 were played and 77 held,** in 2,470 faults and 1.09 billion rows checked.
+They include `lifecycle`, `together`, `rollbacks`, `releases`, every change of relays and nearly every rescue, and both upgrades from `cce6a6c3`.
+
+`snapshots` failed, and the scenario was at fault. It went back to an export of a table that only plain publishes had filled. Since [receipts](receipts.md), an import refuses to delete rows for such an export, and published nothing.
+The scenario now runs `release complete base` first, as the manual says. Someone else read that change, and found it as strict.
+
+The commit lacks the last five fixes: bugs 1140, 1150, 1151, 1160 and 1161. The other 30 scenarios were to run on the final code, but the machine then lost much of its time to its host, and the last tests needed all that was left. These did not run:
+`late-answers`, `python-rolling`, `full-disks`, `idle`, `region-returns`, `wandering-seats`, `plain-feeds`, `failing-disks`, `jumbled-links`, `jumbled-lopsided`, `four-regions`, `dead-hosts`, `odd-weights`, `late-resends`, `no-descriptors`, `forbidden-files`, `unlisted-hosts`, `lower-bound`, `odd-shapes`, `unstamped`, `large-layers`, `chaos-direct`, `power`, `tombstones`, `restore-and-wipe`, `clocks`, `standstill`, `audits`, `no-bound`, `mixed-folders`.
+
+For the same reason the mutants were not run, nor the lab's `storm`, `starvation`, `tangle` and `chaos`. Of the 331 mutants, 57 have run since the rebuild.
+
 ## The whole audit at f99573ec
 
 Each of the 107 scenarios was played once on seed 171625, eight at a time on 14 cores, which were about 90% busy when sampled. The replays, and a few builds, shared those cores. That took 46 minutes.
