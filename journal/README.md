@@ -203,6 +203,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Benchmarks in the target's shape](benchmarks-in-the-targets-shape.md)
 - [The rebuilt origin in a crowd](the-rebuilt-origin-in-a-crowd.md)
 - [A shard and a crowd at full size](a-shard-and-a-crowd-at-full-size.md)
+- [The last runs on one machine](the-last-runs-on-one-machine.md)
 - [Making nodes sick, and cutting their power](making-nodes-sick.md)
 - [Judging rounded rows](judging-rounded-rows.md)
 - [A fair top-k, and rows that code less well](a-fair-top-k.md)

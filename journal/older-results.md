@@ -551,3 +551,58 @@ On a virtual machine of 32 AMD EPYC cores with AVX2. [The journal](the-shard-ben
 | `faults` at 600,000: caught up after the pause; the death; the return; the crash | 25 s; 2.0 s; 33 s; 62 s, in [one run](a-position-in-the-relays-log.md#what-was-measured) that was stopped before its verdict |
 | `large`: a crashed host is ready after | 30 s |
 | `large`: rows stop at a relay's death for | 7.4 s |
+
+## The last figures from before the rebuild
+
+Here `$lab` is `sudo go run ./cmd/freshet-lab run`, and `$bench` is `go test ./bench -run - -benchtime 1x -bench`.
+
+### Freshness on 16 cores
+
+    $lab direct --size 128MB --speed 20 --seed N [--precision auto]
+
+These are [three seeds](what-correctness-costs.md#direct) on 16 cores, from before the rebuild.
+
+| | exact | `auto` | target |
+|---|---|---|---|
+| **mean staleness** | **26.8 to 27.1 s** | **0.07 to 0.09 s** | 40 s: met |
+| 99th percentile | 228 to 230 s | 0.8 to 1.2 s | |
+| worst row | 315 to 319 s | 4.3 to 5.3 s | 600 s: met |
+| error | 95e-6 to 96e-6 | 3.6e-6 to 4.2e-6 | |
+| budget used | 99.3% | 95 to 97% | 96% if exact: met |
+| fullest 10 s window | 99.4% | 99.2% | 100%: met |
+
+### Other methods
+
+    $lab direct --size 256MB --no-bound FLAGS
+
+This is the same workload, as the worst of three seeds on 8 cores. The runs are older still, from about `8be687e0`, when Freshet's own mean was 22 s.
+
+| method | mean staleness | error | flags |
+|---|---|---|---|
+| uncompressed rows, oldest change first | 342 s | 800e-6 | `--policy oldest-first --coding raw` |
+| the 1% that moved most, every 15 s (QuickUpdate's method, tuned) | 334 s | 772e-6 | `--policy top-k --coding raw` |
+| the top 5% every 10 minutes, as QuickUpdate publishes it | 2,161 s and growing | 2,831e-6 | those, and `--top-k-every 10m --top-k-share 0.05` |
+| Redis replication | 1,956 s and growing | 3,739e-6 | `--system redis` |
+
+### Three recommenders
+
+[The example](../python/examples) trains three small recommenders on MovieTweetings, and serves each through 300 kbit/s. The table gives how much higher the served model's log loss is than the live model's, as the mean of [three runs](rounding-real-gradients.md) from about `8be687e0`. Lower is better.
+
+| served as | matrix factorisation | a tower over three tables | a tower over normalised rows |
+|---|---|---|---|
+| periodic snapshots, without Freshet ([a separate run](an-online-recommender.md)) | 0.049 | | |
+| fp16, exact | 0.0143 | 0.0239 | 0.0212 |
+| bf16 | 0.0093 | 0.0169 | 0.0145 |
+| int8 | 0.0045 | 0.0167 | 0.0144 |
+| **fp16, `auto`** | **0.0014** | **0.0106** | **0.0084** |
+| fp16, exact, with no budget | 0.0001 | 0.0011 | 0.0004 |
+
+### Clients
+
+These are from before the rebuild.
+
+| command | result |
+|---|---|
+| `python python/bench/publishing.py --seconds 5` | One Python process publishes 1.1 to 1.2 million exact rows of 128 fp16 a second, in three runs. |
+| `python python/bench/torchrec_step.py --turns 8` | A mirror adds 6.5% ± 2.3% to a step of TorchRec's DLRM on one CPU thread, in one run, and is at most 1.24 s behind. The target of 5% is **missed**. |
+| `$bench 'Import$' -size 4000` | An import of 4 GB runs at 151 to 191 MB/s, in three runs. |
