@@ -67,3 +67,7 @@ The record was not kept, so the rest could not be judged again. The checker now 
 - More than six origin nodes, shards, a mesh, dense layers, expiry, guards, flipped bits, wrong clocks, upgrades, and the Python and C clients.
 - The hashes are of the bytes that `Publisher.Round` returned, so rounding itself is not checked. A rollback's and a rescue's deletes are checked without their versions.
 - Latency and availability were recorded, but held to no limit.
+
+## On the final code
+
+The same five minutes were played once on `19f206ea`, on six cores, with the mended checker. There was no breach, and every planted entry was caught.

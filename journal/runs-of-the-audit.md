@@ -11,8 +11,8 @@ They include `lifecycle`, `together`, `rollbacks`, `releases`, every change of r
 `snapshots` failed, and the scenario was at fault. It went back to an export of a table that only plain publishes had filled. Since [receipts](receipts.md), an import refuses to delete rows for such an export, and published nothing.
 The scenario now runs `release complete base` first, as the manual says. Someone else read that change, and found it as strict.
 
-The commit lacks the last five fixes: bugs 1140, 1150, 1151, 1160 and 1161. The other 30 scenarios were to run on the final code, but the machine then lost much of its time to its host, and the last tests needed all that was left. These did not run:
-`late-answers`, `python-rolling`, `full-disks`, `idle`, `region-returns`, `wandering-seats`, `plain-feeds`, `failing-disks`, `jumbled-links`, `jumbled-lopsided`, `four-regions`, `dead-hosts`, `odd-weights`, `late-resends`, `no-descriptors`, `forbidden-files`, `unlisted-hosts`, `lower-bound`, `odd-shapes`, `unstamped`, `large-layers`, `chaos-direct`, `power`, `tombstones`, `restore-and-wipe`, `clocks`, `standstill`, `audits`, `no-bound`, `mixed-folders`.
+The commit lacks the last five fixes: bugs 1140, 1150, 1151, 1160 and 1161. The other 30 scenarios were to run on the final code, but the machine then lost much of its time to its host, and the last tests needed all that was left. On `19f206ea`, with the same seed, the mended `snapshots` held, and so did `power`, `chaos-direct`, `tombstones` and `mixed-folders`. These 26 did not run:
+`late-answers`, `python-rolling`, `full-disks`, `idle`, `region-returns`, `wandering-seats`, `plain-feeds`, `failing-disks`, `jumbled-links`, `jumbled-lopsided`, `four-regions`, `dead-hosts`, `odd-weights`, `late-resends`, `no-descriptors`, `forbidden-files`, `unlisted-hosts`, `lower-bound`, `odd-shapes`, `unstamped`, `large-layers`, `restore-and-wipe`, `clocks`, `standstill`, `audits`, `no-bound`.
 
 For the same reason the mutants were not run, nor the lab's `storm`, `starvation`, `tangle` and `chaos`. Of the 331 mutants, 57 have run since the rebuild.
 

@@ -114,3 +114,7 @@ The ratios of 0.80 and 0.93 are worse than the 0.69 to 0.75 and 0.80 of [earlier
 
 - Play `faults` in turns with `4cdef8e7` on a machine that keeps its cores.
 - Play `direct` on 16 cores in turns with `f99573ec`, and `wide` in turns with the reference.
+
+## `direct` with `auto`, on 16 cores
+
+One more run of `19f206ea`, with seed 70113, had 16 cores of another machine, which were 60% busy. It passed with a mean of 0.17 s, a worst row of 5.8 s and a `total_error` of 4.2e-6. So most of the 1.8 s above probably came from the shortage of cores.
