@@ -20,7 +20,7 @@ const (
 	// format numbers the layout of a data folder and of everything in it.
 	format = 1
 	// logFormat is that of a folder with an origin's log. A version of a lower format would skip the entries that it does not know.
-	logFormat = 8
+	logFormat = 9
 	// maxIdentityBytes is far more than any identity needs.
 	maxIdentityBytes = 64 << 10
 )
