@@ -84,11 +84,11 @@ func TestAFullOriginTellsAPlainCallerOfItsRefusedIDs(t *testing.T) {
 		Stamp:   &freshetv1.Stamp{Writer: "plain", Epoch: opened.Epoch, Sequence: 1},
 		Expires: &freshetv1.ClockReading{Clock: opened.Now.Clock, Milliseconds: opened.Now.Milliseconds + uint64(testTimeout.Milliseconds())},
 	}
-	if _, err := service.Publish(c.ctx, request); status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), "1 new ids, such as [1000]") {
+	if _, err := publishByHand(c.ctx, service, request); status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), "1 new ids, such as [1000]") {
 		t.Errorf("a caller that takes no refusals got %v", err)
 	}
 	request.TakesRefusals = true
-	if response, err := service.Publish(c.ctx, request); err != nil || response.Versions[0] == 0 || response.Versions[1] != 0 {
+	if response, err := publishByHand(c.ctx, service, request); err != nil || response.Versions[0] == 0 || response.Versions[1] != 0 {
 		t.Errorf("one that takes them got %v and %v", response, err)
 	}
 }

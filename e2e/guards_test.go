@@ -114,7 +114,7 @@ func TestGuardsLetTheRetryOfAPublishPass(t *testing.T) {
 	c.must(err)
 	publish := func(sequence uint64, norm float32) ([]uint64, error) {
 		b := usersOfNorm(7, 8, norm)
-		response, err := service.Publish(c.ctx, &freshetv1.PublishRequest{
+		response, err := publishByHand(c.ctx, service, &freshetv1.PublishRequest{
 			Rows:    &freshetv1.Rows{Table: b.Table, Ids: b.IDs, Values: b.Values},
 			Stamp:   &freshetv1.Stamp{Writer: "trainer", Epoch: opened.Epoch, Sequence: sequence},
 			Expires: &freshetv1.ClockReading{Clock: opened.Now.Clock, Milliseconds: opened.Now.Milliseconds + uint64(testTimeout.Milliseconds())},

@@ -159,7 +159,7 @@ func publishPlainly(ctx context.Context, connection *grpc.ClientConn, writer str
 			request, err = firstRequest(ctx, node, writer, &freshetv1.Rows{Table: b.Table, Ids: b.IDs, Values: b.Values})
 		}
 		if err == nil {
-			_, err = node.Publish(ctx, request)
+			_, err = publishByHand(ctx, node, request)
 		}
 		if err == nil || ctx.Err() != nil {
 			return err

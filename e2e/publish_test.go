@@ -66,7 +66,7 @@ func TestAnyNodeTakesStampedPublishes(t *testing.T) {
 	ids := []uint64{1, 2, 3, 4, 5, 6, 7, 8}
 	publish := func(sequence uint64, fill byte, want codes.Code) []uint64 {
 		t.Helper()
-		answer, err := node.Publish(c.ctx, &freshetv1.PublishRequest{
+		answer, err := publishByHand(c.ctx, node, &freshetv1.PublishRequest{
 			Rows:    &freshetv1.Rows{Table: "users", Ids: ids, Values: bytes.Repeat([]byte{fill}, 16*len(ids))},
 			Stamp:   &freshetv1.Stamp{Writer: "python", Epoch: opened.Epoch, Sequence: sequence},
 			Expires: anHourAfter(opened.Now),

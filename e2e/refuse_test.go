@@ -40,7 +40,7 @@ func TestBadPublishesChangeNothing(t *testing.T) {
 	} {
 		request, err := firstRequest(c.ctx, origin, "by-hand", rows)
 		c.must(err)
-		_, err = origin.Publish(c.ctx, request)
+		_, err = publishByHand(c.ctx, origin, request)
 		if status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an invalid argument that says %s", err, want)
 		}

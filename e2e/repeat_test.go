@@ -22,14 +22,14 @@ func TestARepeatGetsItsVersionThoughTheTableHasBeenRetired(t *testing.T) {
 		Stamp:   &freshetv1.Stamp{Writer: "by-hand", Epoch: opened.Epoch, Sequence: 1},
 		Expires: &freshetv1.ClockReading{Clock: opened.Now.Clock, Milliseconds: opened.Now.Milliseconds + 3_600_000},
 	}
-	first, err := service.Publish(c.ctx, request)
+	first, err := publishByHand(c.ctx, service, request)
 	c.must(err)
 	c.retire("items", true)
-	if again, err := service.Publish(c.ctx, request); err != nil || !slices.Equal(again.Versions, first.Versions) {
+	if again, err := publishByHand(c.ctx, service, request); err != nil || !slices.Equal(again.Versions, first.Versions) {
 		t.Errorf("the repeat got %v (%v)", again, err)
 	}
 	request.Stamp.Sequence++
-	if _, err := service.Publish(c.ctx, request); status.Code(err) != codes.InvalidArgument {
+	if _, err := publishByHand(c.ctx, service, request); status.Code(err) != codes.InvalidArgument {
 		t.Errorf("a new publish got %v", err)
 	}
 }

@@ -31,7 +31,7 @@ func TestARollbackUndoesOneDeleteOfMoreThanANodeSendsAtOnce(t *testing.T) {
 	node := freshetv1.NewPublishServiceClient(c.dial(c.Origins[0].Address)) // a Publisher would split the request
 	request, err := firstRequest(c.ctx, node, "cleaner", all)
 	c.must(err)
-	_, err = node.Publish(c.ctx, request)
+	_, err = publishByHand(c.ctx, node, request)
 	c.must(err)
 
 	c.mustCommand("rollback", "--to", point)

@@ -151,7 +151,7 @@ func TestRoundingFollowsTheConfigurationAndUnchangedRowsStayHome(t *testing.T) {
 	node := freshetv1.NewPublishServiceClient(c.dial(survivor.Address))
 	request, err := firstRequest(c.ctx, node, "by-hand", &freshetv1.Rows{Table: "items", Ids: batch.IDs, Values: fp16OnGrid(batch.Weights, step)})
 	c.must(err)
-	answer, err := node.Publish(c.ctx, request)
+	answer, err := publishByHand(c.ctx, node, request)
 	if !slices.Equal(answer.GetVersions(), versions) {
 		t.Errorf("Publish gave unchanged rows new versions, or failed: %v", err)
 	}

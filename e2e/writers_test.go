@@ -46,7 +46,7 @@ func TestAFloodOfWriterNamesFencesNoTrainer(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			_, err = service.Publish(c.ctx, &freshetv1.PublishRequest{
+			_, err = publishByHand(c.ctx, service, &freshetv1.PublishRequest{
 				Rows:    &freshetv1.Rows{Table: "users", Deletes: []uint64{7}},
 				Stamp:   &freshetv1.Stamp{Writer: name, Epoch: opened.Epoch, Sequence: 1},
 				Expires: anHourAfter(opened.Now),

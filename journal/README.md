@@ -85,7 +85,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A sick origin node judges itself](a-sick-origin-node.md)
 - [A slow origin machine](a-slow-origin-machine.md)
 - [A slow node delays only its own rows](queues-for-each-node.md)
-- [An overtaken row never lands](late-writes.md)
+- [An overtaken row never lands](late-writes.md), which tickets replaced
+- [Writers that share a row are ordered by tickets](tickets.md)
 - [Room to rebuild the path of a row](room-for-the-data-path.md)
 - [Retries, order and fences are decided when an entry is applied](safe-retries.md)
 - [Comparing the origin's members](comparing-the-members.md)

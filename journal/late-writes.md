@@ -1,5 +1,7 @@
 # An overtaken row never lands
 
+[Tickets](tickets.md) have replaced this rule. `4783cbfe` is the last version with it.
+
 **Problem.** A trainer is killed while its request lies in a buffer. A successor with another name publishes the same row, and then the old request arrives ([127](bugs/127-killed-trainer-lands-late.md), [425](bugs/425-killed-trainer-lands-over-an-import.md)). Refusing every overtaken request starves a far trainer that shares a hot row with a near one. So the first fix excused a writer that was *racing*, and a trainer that was killed in a race still landed.
 
 That check had two further faults. It compared ids under the lock of the whole node. And beyond 8,192 rows it took any two writers of one table to share a row, so a pause of one second caused about 3,000 refusals among trainers with no row in common. It was the suspect in the origin's collapse under 432 trainers.

@@ -53,7 +53,7 @@ var (
 	// labClusters are the packages of the lab and the benchmarks that run whole clusters.
 	labClusters = []string{"./bench/shard", "./lab/serving", "./lab/slice", "./lab/stage"}
 	// Each simulation is one goroutine, so the race detector would only slow it.
-	simulations = []string{"./internal/simulation", "./internal/publishing/precision"}
+	simulations = []string{"./internal/simulation", "./internal/simulation/order", "./internal/publishing/precision"}
 	// clockless are the costly packages whose tests read no clock. One that does must not be in the spare lane.
 	clockless = []string{"./internal/feeding/...", "./internal/publishing/group", "./internal/publishing/ledger"}
 	// withAssembly are the packages that have a portable twin for their assembly.

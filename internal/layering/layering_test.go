@@ -167,7 +167,7 @@ func TestTheArchitectureShowsEveryPackage(t *testing.T) {
 	}
 	eachFile(t, "internal", func(name string, _ *ast.File) {
 		folders := strings.Split(path.Dir(name), "/")[1:]
-		if slices.Equal(folders, []string{"simulation"}) {
+		if len(folders) > 0 && folders[0] == "simulation" {
 			return
 		}
 		if len(folders) < 2 || !slices.Contains(layers, folders[0]) {

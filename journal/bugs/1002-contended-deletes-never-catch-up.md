@@ -13,7 +13,7 @@
 **Cause.** A request that deletes keep out [reserves its rows](701-deletes-starve-a-far-writer.md). Each writer's first request soon held a reservation. When the oldest landed, the requests behind it waited for all the other reservations, and were refused.
 So a group took about one request in each round trip, while every writer sent its whole window again.
 
-**Fix.** A writer whose reserved request is admitted has a [turn](../../internal/publishing/overtaking/reservations.go): the requests that it had sent by then wait for no reservation. They are still refused if they have been overtaken, so no promise depends on it.
+**Fix.** A writer whose reserved request is admitted has a turn: the requests that it had sent by then wait for no reservation. They are still refused if they have been overtaken, so no promise depends on it.
 A turn covers at most one window, and the other reservations keep their age, so nobody starves.
 
 **Test.** `TestWritersThatDeleteEachOthersRowsClearTheirBacklogsInAFewRoundsEach` failed first.

@@ -26,7 +26,7 @@ So one starved trainer had all the others' unchanged rows take new versions, and
 | Let the manual and the lab allow it. | The lab cannot see a leader's refusals, so it would have had to give the check up in any slow run. |
 | Remember writes for longer. | It only moves the limit. |
 | Renew only the requests that share a row with the refused one. | The slow writer's own earlier batch could then keep another writer's version, and its next batch would yield to that. Lost on paper. |
-| **Keep the refused requests' rows, and switch the comparison off as before once another writer names one.** | Chosen: [`rewrites.go`](../../internal/publishing/overtaking/rewrites.go). Until then there is nothing to yield. A rollback writes rows without the judge, but stops the writers first. |
+| **Keep the refused requests' rows, and switch the comparison off as before once another writer names one.** | Chosen: `rewrites.go`, until [tickets](../tickets.md) replaced it. Until then there is nothing to yield. A rollback writes rows without the judge, but stops the writers first. |
 
 **Cost.** While a copy is expected, each admitted row is looked up once more. On two busy cores that took 29 ns with 10,000 refused rows on record, 210 ns with 200,000, and 3 µs with a million. The origin spent 13 µs on a row in that run.
 In its worst 20 s, the average group aborted 970 requests for all reasons together, or some 55,000 rows. The record takes at most 14 MiB for a group, and nothing while no copy is expected.

@@ -1,6 +1,6 @@
 # A killed caller's plain `Publish` without `lifetime_ms` lands over a later row
 
-**Open.** `TestAPlainPublishThatDoesNotSayWhenItWasSentLandsOverNoLaterRow` is expected to fail.
+**Fixed** as [bug 1205](1205-plain-publish-without-a-lifetime.md), by the refutation below. The rest of this file is from when it was open.
 
 A caller takes a reading of a node's clock. In one world it sends its request, which stalls, and is killed, and a successor then publishes the row. In the other, that row comes first, and the caller then sends the same bytes and waits.
 The origin must take both or refuse both.

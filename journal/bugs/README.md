@@ -472,7 +472,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 775: [A table passed for whole beside a slower import under another writer](775-whole-beside-a-slower-import.md)
 - 776: [A restore that was killed before its switch left `base` served](776-killed-restore-leaves-base-live.md)
 - 777: [A table is whole after the first of several imports in turn](777-first-of-several-imports.md) (open)
-- 778: [A killed caller's plain `Publish` without `lifetime_ms` lands over a later row](778-plain-publish-without-a-lifetime.md) (open)
+- 778: [A killed caller's plain `Publish` without `lifetime_ms` lands over a later row](778-plain-publish-without-a-lifetime.md)
 - 785: [A fixed seed passed for a checkpoint after a rollback into its run](785-seed-after-a-rollback-into-its-run.md)
 - 787: [An export of a moment, and a salvage, left a table's options out](787-export-of-a-moment-drops-options.md)
 - 788: [A rescue served a backup's rows under a lost model's options](788-lost-options-on-a-backups-rows.md)
@@ -515,6 +515,13 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 901: [A few lookups with short deadlines made an idle host seem overloaded](901-hasty-lookups-hold-back-others.md)
 - 902: [A writer that shared hot rows with another hardly cleared its backlog](902-overtaken-lane-shrinks-its-window.md)
 - 930: [A host's lookups are slow while it replays the log](930-slow-lookups-during-a-replay.md)
+- 1201: [A killed trainer's late requests replaced its successor's rows](1201-killed-trainer-lands-over-its-successor.md)
+- 1202: [A killed trainer's last step landed over a standby's mirror](1202-killed-trainer-lands-over-a-standbys-mirror.md)
+- 1203: [Trainers that shared rows deadlocked a group](1203-trainers-that-share-rows-deadlock.md)
+- 1205: [A killed caller's `Publish` without `lifetime_ms` overwrote a later row](1205-plain-publish-without-a-lifetime.md)
+- 1207: [A repeat got another version than its original](1207-repeat-gets-another-version.md)
+- 1208: [A slow request that created a row was refused every time](1208-slow-request-with-a-new-id.md)
+- 1209: [After many refusals, unchanged rows got new versions](1209-refusals-renew-unchanged-rows.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

@@ -332,8 +332,8 @@ type PublishRequest struct {
 	// Required. As in PublishToGroupRequest, but on the clock of the node that is called:
 	// take the last `now` that it gave, and add the milliseconds from then until you will give up.
 	Expires *ClockReading `protobuf:"bytes,3,opt,name=expires,proto3" json:"expires,omitempty"`
-	// As in PublishToGroupRequest: the milliseconds from sending this until you will give up. Set it, or a request
-	// can land over other writers' later rows until it expires, though you were killed. With it, ABORTED may come after some groups have published.
+	// As in PublishToGroupRequest: the milliseconds from sending this until you will give up.
+	// With it or without, a request that is refused as overtaken may have been published in some groups.
 	LifetimeMs uint64 `protobuf:"varint,4,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
 	// An origin that has reached its capacity writes the rows that exist, and refuses the new ids. With this, each of
 	// those has the version 0 in the answer. Without it the call then fails with INVALID_ARGUMENT, though the other rows are published.
@@ -488,9 +488,9 @@ type PublishToGroupRequest struct {
 	// Otherwise it fails with ABORTED, and the trailer freshet-clock has the clock's id, a space, and its milliseconds.
 	// So once the time has passed, the request can never land over a publish that begins afterwards.
 	Expires *ClockReading `protobuf:"bytes,5,opt,name=expires,proto3" json:"expires,omitempty"`
-	// How long before `expires` the request was sent, or 0 if that is not known. The request then also fails as expired if another
-	// writer has since published one of its rows, or has been opened and read its table. The message then begins with "overtaken:".
-	// Send it again at once. That keeps a killed trainer's last requests off its successor's rows; see docs/api.md.
+	// How long before `expires` the request was sent. With 0, it is taken to be as old as the reading that `expires` rests on.
+	// The request also fails as expired if another writer has since published one of its rows, or has compared its table. The message
+	// then begins with "overtaken:". Send it again at once. That keeps a killed trainer's last requests off its successor's rows; see docs/api.md.
 	LifetimeMs uint64 `protobuf:"varint,7,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
 	// As in PublishRequest. A refused id is then among the answer's unchanged, with the version 0.
 	TakesRefusals bool `protobuf:"varint,8,opt,name=takes_refusals,json=takesRefusals,proto3" json:"takes_refusals,omitempty"`
@@ -876,10 +876,9 @@ type PublishToGroupResponse struct {
 	// The version of all the request's rows, apart from those in unchanged.
 	Version uint64 `protobuf:"fixed64,1,opt,name=version,proto3" json:"version,omitempty"`
 	// In a table whose precision is not exact, or that has a ttl, a write of the bytes that a row
-	// already has changes nothing. Nor does the change of a row that another writer has published since this request
-	// was refused as overtaken. These are such rows' positions in ids and then deletes.
+	// already has changes nothing. These are such rows' positions in ids and then deletes.
 	Unchanged []uint32 `protobuf:"varint,2,rep,packed,name=unchanged,proto3" json:"unchanged,omitempty"`
-	// For each of unchanged, the older version that the row keeps, or one below that of the other writer's row.
+	// For each of unchanged, the older version that the row keeps.
 	// It is 0 for a new id that was refused; see takes_refusals.
 	UnchangedVersions []uint64 `protobuf:"fixed64,3,rep,packed,name=unchanged_versions,json=unchangedVersions,proto3" json:"unchanged_versions,omitempty"`
 	// The request's stamp.sequence.
@@ -968,7 +967,8 @@ func (x *PublishToGroupResponse) GetChecksum() uint64 {
 // ClockReading is a time on the monotonic clock of one origin process.
 type ClockReading struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A random number that the process drew at its start.
+	// A random number that the process drew at its start. Copy it unchanged into `expires`.
+	// From OpenWriter and Publish, and in the answer to rows without lifetime_ms, it also has the milliseconds added.
 	Clock         uint64 `protobuf:"fixed64,1,opt,name=clock,proto3" json:"clock,omitempty"`
 	Milliseconds  uint64 `protobuf:"varint,2,opt,name=milliseconds,proto3" json:"milliseconds,omitempty"`
 	unknownFields protoimpl.UnknownFields

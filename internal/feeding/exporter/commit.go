@@ -74,8 +74,18 @@ func (c *Copy) Commit(now time.Duration, version row.Version, writes []Write) {
 // CommitLocked is Commit for a caller that holds the lock. For a version that the copy has already,
 // it still reports the rows that were spared and have not been written since.
 func (c *Copy) CommitLocked(now time.Duration, version row.Version, writes []Write, sparing Sparing) {
+	c.commitThrough(now, version, writes, sparing, version, nil)
+}
+
+// CommitPairLocked is CommitLocked for a version, together with the next, which has the later writes.
+// The frontier passes over the first, so no receiver is ever said to have that one without the second.
+func (c *Copy) CommitPairLocked(now time.Duration, version row.Version, writes []Write, sparing Sparing, later []Write) {
+	c.commitThrough(now, version, writes, sparing, version+1, later)
+}
+
+func (c *Copy) commitThrough(now time.Duration, version row.Version, writes []Write, sparing Sparing, last row.Version, later []Write) {
 	rows := c.Partition.Rows
-	if c.Closed() || version <= rows.Frontier {
+	if c.Closed() || last <= rows.Frontier {
 		c.ReportSparedLocked(version, writes, sparing)
 		return
 	}
@@ -83,8 +93,11 @@ func (c *Copy) CommitLocked(now time.Duration, version row.Version, writes []Wri
 	for rest := writes; len(rest) > 0; {
 		rest = c.commitSome(now, version, rest, sparing)
 	}
+	for rest := later; len(rest) > 0; {
+		rest = c.commitSome(now, last, rest, Sparing{})
+	}
 	c.checkReplaced()
-	rows.Advance(version)
+	rows.Advance(last)
 	if c.Partition.Changed != changed {
 		c.Partition.LimitSharing(now)
 		c.NotifyAll()

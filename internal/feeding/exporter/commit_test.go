@@ -49,6 +49,31 @@ func TestABitThatFlipsInAWriteDamagesTheCopy(t *testing.T) {
 	}
 }
 
+// frontierLog notes the frontier at each write, which is the most that a region that lacks the write is promised.
+type frontierLog struct {
+	UndoLog
+	held      *Copy
+	frontiers []row.Version
+}
+
+func (l *frontierLog) Wants(row.Version) bool { return true }
+
+func (l *frontierLog) Record(row.Table, row.Row) {
+	l.frontiers = append(l.frontiers, l.held.Partition.Rows.Frontier)
+}
+
+func TestTheFrontierPassesOverTheFirstVersionOfAPair(t *testing.T) {
+	held := newCopyWithRow(t)
+	log := &frontierLog{held: held}
+	held.SetUndoLog(log)
+	held.Lock()
+	defer held.Unlock()
+	held.CommitPairLocked(0, 2, nil, Sparing{}, []Write{protectedWrite(1)})
+	if after := held.Partition.Rows.Frontier; len(log.frontiers) != 1 || log.frontiers[0] != 1 || after != 3 {
+		t.Errorf("the frontier was %v during the later write, and is now %d", log.frontiers, after)
+	}
+}
+
 func TestARowThatFlipsIntoTheBytesOfAWriteIsNotSpared(t *testing.T) {
 	held, write := newCopyWithRow(t), protectedWrite(1)
 	write.Value[0] ^= 2

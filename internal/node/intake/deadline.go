@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/network/leader"
 )
 
@@ -34,16 +33,54 @@ var (
 	ClockRenewals atomic.Uint64
 )
 
+// A caller that gives no lifetime_ms does not say when it sent its request. But it cannot have done so before it got the reading that its
+// expiry rests on. So its readings are *dated*: their clock is the clock's id plus their milliseconds, and comes back unchanged in the expiry.
+
+// clockSpan is the distance between a process's ids, which leaves room for 500 years of dates.
+const clockSpan = 1 << 44
+
 // clockID tells this process's readings from those of other nodes, of earlier starts, and from before a freeze. A client that has none sends 0.
-func clockID() uint64 { return firstClockID + 2*ClockRenewals.Load() }
+func clockID() uint64 { return firstClockID + clockSpan*ClockRenewals.Load() }
+
+// dateOf returns when this clock gave the reading that an expiry rests on, or zero if that is not dated. It reports false for another clock's.
+func dateOf(expires *freshetv1.ClockReading, now time.Duration) (date time.Duration, isOurs bool) {
+	milliseconds := expires.GetClock() - clockID()
+	return time.Duration(milliseconds) * time.Millisecond, milliseconds <= uint64(now.Milliseconds())
+}
 
 func readingAt(now time.Duration) *freshetv1.ClockReading {
 	return &freshetv1.ClockReading{Clock: clockID(), Milliseconds: uint64(now.Milliseconds())}
 }
 
+func datedReadingAt(now time.Duration) *freshetv1.ClockReading {
+	reading := readingAt(now)
+	reading.Clock += reading.Milliseconds
+	return reading
+}
+
+// readingFor returns the reading for an answer on a stream. A client that gives lifetimes can tell by the clock whether the leader is the same.
+func readingFor(result published, now time.Duration) *freshetv1.ClockReading {
+	if result.lacksLifetime {
+		return datedReadingAt(now)
+	}
+	return readingAt(now)
+}
+
+// sentAt returns the earliest time on this node's clock at which a request may have been sent. Its expiry must be of this clock.
+func sentAt(expires *freshetv1.ClockReading, lifetimeMs uint64, now time.Duration) time.Duration {
+	if expires == nil {
+		return 0
+	}
+	if lifetimeMs == 0 {
+		date, _ := dateOf(expires, now)
+		return date
+	}
+	return time.Duration(min(expires.Milliseconds-min(lifetimeMs, expires.Milliseconds), uint64(now.Milliseconds()))) * time.Millisecond
+}
+
 // clockTrailer goes with errPastDeadline.
-func clockTrailer() metadata.MD {
-	return metadata.Pairs(leader.ClockTrailer, fmt.Sprintf("%d %d", clockID(), clock.Now().Milliseconds()))
+func clockTrailer(reading *freshetv1.ClockReading) metadata.MD {
+	return metadata.Pairs(leader.ClockTrailer, fmt.Sprintf("%d %d", reading.Clock, reading.Milliseconds))
 }
 
 // checkOrdered refuses rows that could land twice, or late. A batch of no rows only takes a sequence, and need not expire.
@@ -68,7 +105,7 @@ func forwardDeadline(expires *freshetv1.ClockReading, now time.Duration) time.Du
 
 // CheckDeadline passes a request that has none.
 func CheckDeadline(expires *freshetv1.ClockReading, now time.Duration) error {
-	if expires != nil && (expires.Clock != clockID() || expires.Milliseconds <= uint64(now.Milliseconds())) {
+	if _, isOurs := dateOf(expires, now); expires != nil && (!isOurs || expires.Milliseconds <= uint64(now.Milliseconds())) {
 		return errPastDeadline
 	}
 	return nil

@@ -1,17 +1,16 @@
 package intake
 
-// The intake's part in keeping a killed trainer's requests off later rows; see package overtaking.
+// The intake's part in ordering the writers that share a row; see package overtaking.
 // A request is judged as it enters its group's queue, under a lock of that group alone. The queue keeps the order from there to the log.
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/leader"
@@ -23,7 +22,7 @@ import (
 )
 
 var (
-	errOvertaken  = fmt.Errorf("%s since this request was sent, another writer has published one of its rows, or has been opened and read its table: %w", leader.OvertakenPrefix, errPastDeadline)
+	errOvertaken  = fmt.Errorf("%s since this request was sent, another writer has named one of its rows, or has compared its table: %w", leader.OvertakenPrefix, errPastDeadline)
 	errBeforeTerm = fmt.Errorf("this request may have been sent before the node began to lead its group: %w", errPastDeadline)
 )
 
@@ -31,8 +30,14 @@ var (
 type tenure struct {
 	term  uint64
 	since time.Duration
-	// judge is under its gate's lock.
+	// loggedFloor is the last floor of tickets that the log has taken.
+	loggedFloor atomic.Uint64
+
+	// The rest is under its gate's lock.
 	judge *overtaking.Judge
+	// judged counts the unanswered requests since the last barrier. drained, unless nil, is closed once all before that have been answered.
+	judged  *sync.WaitGroup
+	drained chan struct{}
 }
 
 // gate is the way into one group's queue.
@@ -50,17 +55,9 @@ func (s *Service) FollowTerms(now time.Duration, terms map[uint32]uint64) {
 			current.Store(nil)
 		} else if known := current.Load(); known == nil || known.term != term {
 			s.window.throttle.lift(now)
-			current.Store(&tenure{term: term, since: now.Truncate(time.Millisecond), judge: overtaking.NewJudge()})
+			current.Store(&tenure{term: term, since: now.Truncate(time.Millisecond), judge: overtaking.NewJudge(), judged: new(sync.WaitGroup)})
 		}
 	}
-}
-
-// sentAt returns the earliest time on this node's clock at which a request may have been sent.
-func sentAt(expires *freshetv1.ClockReading, lifetimeMs uint64, now time.Duration) time.Duration {
-	if lifetimeMs == 0 || expires == nil {
-		return overtaking.Undated
-	}
-	return time.Duration(min(expires.Milliseconds-min(lifetimeMs, expires.Milliseconds), uint64(now.Milliseconds()))) * time.Millisecond
 }
 
 // enqueue judges a proposal, and puts it in its group's queue. Unless it fails, the proposal is done once. The caller must request a round.
@@ -78,7 +75,15 @@ func (s *Service) enqueue(p proposal) error {
 		}
 	}
 	place, done := s.window.charge(weightOf(len(p.entry))), p.done
+	var judged *sync.WaitGroup
+	if p.judgedIn != nil {
+		judged = p.judgedIn.judged
+		judged.Add(1)
+	}
 	p.done = func(outcome ledger.Outcome) {
+		if judged != nil {
+			judged.Done()
+		}
 		s.window.settle(place, outcome.Err == nil)
 		done(outcome)
 	}
@@ -102,72 +107,68 @@ func (s *Service) judge(now time.Duration, in *tenure, p *proposal) error {
 		return nil // it only takes a version, and Raft knows better whether the node leads
 	case in == nil:
 		return group.ErrNotLeader
-	case sent != overtaking.Undated && sent < in.since && parsed.Len() > 0:
+	case sent <= in.since && parsed.Len() > 0:
 		return errBeforeTerm
 	}
-	if sent != overtaking.Undated && parsed.Len() > 0 {
+	if p.lifetimeMs != 0 && parsed.Len() > 0 {
 		s.arrivals.add(now - sent)
 	}
 	p.judgedIn = in
 	verdict := in.judge.Admit(now, parsed, sent)
-	switch {
-	case verdict.Overtaken:
+	if verdict.Action == overtaking.Log && verdict.Answered == nil {
+		return nil
+	}
+	if p.entry, err = entryFor(verdict, p.entry, parsed); err != nil {
+		verdict.Answered(0, err)
+		return err
+	}
+	isRefused, done := verdict.Action != overtaking.Log, p.done
+	if isRefused {
 		s.rounds.contest(now)
-		p.entry, err = entry.EncodeOpen(s.node.Now(), entry.Stamp{})
-		p.entry, p.joined, p.readsRows = group.WithChecksum(p.entry), nil, verdict.NoteAbsent != nil
-	case verdict.Rewrite || verdict.YieldAbove != 0:
-		p.entry, err = amend(p.entry, verdict)
+		p.joined = nil
 	}
-	if verdict.Answered == nil {
-		return err
-	}
-	if err != nil {
-		verdict.Answered(0)
-		return err
-	}
-	done, number := p.done, p.group
 	p.done = func(outcome ledger.Outcome) {
-		version := row.Version(outcome.Version)
-		if outcome.Err != nil {
-			version = 0
+		if verdict.Answered != nil {
+			verdict.Answered(row.Version(outcome.Version), outcome.Err)
 		}
-		if verdict.NoteAbsent != nil && version != 0 {
-			verdict.NoteAbsent(absentRows(s.ledgers[number].View(), parsed))
+		if isRefused && outcome.Err == nil || errors.Is(outcome.Err, overtaking.ErrLapsed) {
+			refuseAfter(now, done)
+		} else {
+			done(outcome)
 		}
-		verdict.Answered(version)
-		if verdict.Overtaken {
-			outcome = ledger.Outcome{Err: cmp.Or(outcome.Err, errOvertaken)}
-		}
-		done(outcome)
 	}
 	return nil
 }
 
-// absentRows returns those rows that a publish writes and that do not exist, or all if the ledger cannot tell.
-func absentRows(view ledger.View, p entry.Publish) (absent []row.Key) {
-	keys, exists := make([]row.Key, p.Writes), make([]bool, p.Writes)
-	for position := range keys {
-		keys[position] = p.Key(position)
+// refuseAfter refuses a request as overtaken, with a later reading of the clock than that at which it was judged.
+// The next copy then shows that its trainer was alive after the ticket was issued.
+func refuseAfter(judged time.Duration, done func(ledger.Outcome)) {
+	refuse := func() { done(ledger.Outcome{Err: errOvertaken}) }
+	if wait := judged + time.Millisecond - clock.Now(); wait > 0 {
+		time.AfterFunc(wait, refuse)
+	} else {
+		refuse()
 	}
-	readable := view.Values(p.Table, keys, func(i int, value []byte) { exists[i] = len(value) > 0 })
-	for i, key := range keys {
-		if !readable || !exists[i] {
-			absent = append(absent, key)
-		}
-	}
-	return absent
 }
 
-// amend returns a checksummed entry with a verdict in it. It makes the new checksum before it lets go of the old.
-func amend(checksummed []byte, verdict overtaking.Verdict) ([]byte, error) {
-	var cleared entry.Flags
-	if verdict.Rewrite {
-		cleared = entry.SkipUnchanged
+// entryFor returns what joins the log in place of a checksummed publish. It makes the new checksum before it lets go of the old.
+func entryFor(verdict overtaking.Verdict, checksummed []byte, parsed entry.Publish) ([]byte, error) {
+	if verdict.Action == overtaking.Refuse {
+		// Its client sends it again without a pause, so even this refusal waits for the log.
+		return group.WithChecksum(entry.EncodeLapse(0)), nil
 	}
-	amended := entry.Amend(group.ChecksumBytes, checksummed[group.ChecksumBytes:], cleared, verdict.YieldAbove)
-	return putChecksumIf(amended, func(inside []byte) bool {
+	data := make([]byte, group.ChecksumBytes)
+	if verdict.Action == overtaking.Claim {
+		data = entry.AppendClaim(data, parsed)
+	} else {
+		data = entry.AppendTicketed(data, checksummed[group.ChecksumBytes:], verdict.Ticket)
+	}
+	return putChecksumIf(data, func(inside []byte) bool {
 		original, intact := group.VerifyChecksum(checksummed)
-		return intact && entry.IsAmended(inside, original, cleared, verdict.YieldAbove)
+		if verdict.Action == overtaking.Claim {
+			return intact && entry.IsClaimFor(inside, original)
+		}
+		return intact && entry.IsTicketed(inside, original, verdict.Ticket)
 	})
 }
 
@@ -182,43 +183,38 @@ func (s *Service) checkStillInTime(now time.Duration, p proposal) error {
 	return nil
 }
 
-// AwaitStragglers must come before a read of a table in a group that the node leads. Once it has returned,
-// each request from before the last opening has been applied, or will be refused.
-func (s *Service) AwaitStragglers(ctx context.Context, number int, table row.Table) error {
-	for {
-		var awaited []overtaking.Awaited
-		s.withJudge(number, func(judge *overtaking.Judge) { awaited = judge.BeginRead(clock.Now(), table) })
-		answered := true
-		for _, a := range awaited {
-			select {
-			case <-a.Done:
-			case <-time.After(a.Until - clock.Now()):
-				answered = false // it may have arrived at the last moment, so ask again
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-		if answered {
-			return nil
-		}
-	}
-}
-
-// withJudge does nothing unless the node leads the group. A later tenure refuses all that was sent until now.
-func (s *Service) withJudge(number int, use func(*overtaking.Judge)) {
+// withTenure does nothing unless the node leads the group. A later tenure refuses all that was sent until now.
+func (s *Service) withTenure(number int, use func(*tenure)) {
 	g := &s.gates[number]
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if in := g.tenure.Load(); in != nil {
-		use(in.judge)
+		use(in)
 	}
 }
 
-// forgetOldRequests bounds the judges' memory until ctx ends.
+// forgetOldRequests bounds the memory of the judges, and of the members' ranks, until ctx ends.
 func (s *Service) forgetOldRequests(ctx context.Context) {
 	for clock.Sleep(ctx, time.Second) {
 		for number := range s.gates {
-			s.withJudge(number, func(judge *overtaking.Judge) { judge.Forget(clock.Now()) })
+			var led *tenure
+			var floor row.Version
+			s.withTenure(number, func(in *tenure) { led, floor = in, in.judge.Forget(clock.Now()) })
+			if led != nil && uint64(floor) > led.loggedFloor.Load() {
+				s.proposeFloor(number, led, floor)
+			}
 		}
+	}
+}
+
+// proposeFloor goes through the queue, behind every copy that has been given a lower ticket. After a failure the next call makes up for it.
+func (s *Service) proposeFloor(number int, in *tenure, floor row.Version) {
+	done := func(outcome ledger.Outcome) {
+		if outcome.Err == nil {
+			in.loggedFloor.Store(uint64(floor))
+		}
+	}
+	if s.enqueue(proposal{group: number, entry: group.WithChecksum(entry.EncodeLapse(floor)), judgedIn: in, done: done}) == nil {
+		s.rounds.request()
 	}
 }

@@ -25,11 +25,11 @@ func TestARequestThatAnEarlierTermMayHaveOvertakenIsRefused(t *testing.T) {
 	}
 	const sent = time.Hour
 	p := proposal{entry: group.WithChecksum(data), expires: readingAt(sent + time.Minute), lifetimeMs: 60_000}
-	s.FollowTerms(sent, map[uint32]uint64{0: 1})
+	s.FollowTerms(sent-time.Millisecond, map[uint32]uint64{0: 1})
 	if err := errors.Join(s.judge(sent, s.gates[0].tenure.Load(), &p), s.checkStillInTime(sent, p)); err != nil {
 		t.Fatal(err)
 	}
-	now := sent + time.Millisecond
+	now := sent + time.Millisecond/2
 	s.FollowTerms(now, map[uint32]uint64{0: 2})
 	if s.checkStillInTime(now, p) == nil {
 		t.Error("it joins the log on the verdict of an earlier term")
@@ -44,12 +44,13 @@ func TestAReadGoesOnOnlyOnceAStalledRequestHasBeenApplied(t *testing.T) {
 	s := New(nil, nil, nil, shape, nil)
 	rows := batch.Batch{Table: row.NewTable("items", row.FP32, 1), Deletes: []uint64{1}}
 	sent := clock.Now()
-	s.FollowTerms(sent, map[uint32]uint64{0: 1})
+	s.FollowTerms(sent-time.Millisecond, map[uint32]uint64{0: 1})
 	opening, err := entry.EncodeOpen(time.Now(), entry.Stamp{Writer: "import", Epoch: 1})
 	data, other := entry.EncodePublish(time.Now(), entry.Stamp{Writer: "slow", Epoch: 1, Sequence: 1}, rows, shape, 0)
-	stalled := proposal{entry: group.WithChecksum(data), expires: readingAt(sent + time.Minute), lifetimeMs: 60_000, done: func(ledger.Outcome) {}}
-	in, now := s.gates[0].tenure.Load(), sent+time.Second
-	if err := errors.Join(err, other, s.judge(now, in, &proposal{entry: group.WithChecksum(opening)}), s.judge(now, in, &stalled)); err != nil {
+	stalled := proposal{
+		entry: group.WithChecksum(data), expires: readingAt(sent + time.Minute), isFromClient: true, lifetimeMs: 60_000, done: func(ledger.Outcome) {},
+	}
+	if err := errors.Join(err, other, s.judge(clock.Now(), s.gates[0].tenure.Load(), &proposal{entry: group.WithChecksum(opening)}), s.enqueue(stalled)); err != nil {
 		t.Fatal(err)
 	}
 	briefly, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
@@ -57,7 +58,8 @@ func TestAReadGoesOnOnlyOnceAStalledRequestHasBeenApplied(t *testing.T) {
 	if s.AwaitStragglers(briefly, 0, rows.Table) == nil {
 		t.Error("the read goes ahead of the request")
 	}
-	stalled.done(ledger.Outcome{Version: 1})
+	queued, _ := s.rounds.queues[0].take(clock.Now())
+	queued[0].done(ledger.Outcome{Version: 1})
 	if err := s.AwaitStragglers(t.Context(), 0, rows.Table); err != nil {
 		t.Error(err)
 	}

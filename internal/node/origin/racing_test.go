@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -72,8 +73,8 @@ func TestATrainerThatIsKilledInARaceLandsOverNoLaterRow(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if mark, version := readMark(t, publishService(t, address), 1); mark != lastMark.Load() || version != lastVersion.Load() || versions[0] >= version {
-			t.Fatalf("the row has value %d at version %d, and the racer got %d; want the successor's %d at %d", mark, version, versions[0], lastMark.Load(), lastVersion.Load())
+		if mark, version := readMark(t, publishService(t, address), 1); mark != lastMark.Load() || version != versions[0]+1 || versions[0] <= lastVersion.Load() {
+			t.Fatalf("the row has value %d at version %d, and the racer got %d; want the successor's %d of version %d, put back", mark, version, versions[0], lastMark.Load(), lastVersion.Load())
 		}
 	}
 }
@@ -157,8 +158,13 @@ func TestWritersThatShareRowsAreOrderedAsTheyWereAcknowledged(t *testing.T) {
 				newest = later
 			}
 		}
-		if mark, version := readMark(t, publishService(t, address), uint64(id)); mark != newest.mark || version != newest.version {
-			t.Errorf("row %d has value %d at version %d, want %+v", id, mark, version, newest)
+		// If the newest write was beaten, the row was put back with the value of a write that no other began after.
+		mark, version := readMark(t, publishService(t, address), uint64(id))
+		isLast := func(w write) bool {
+			return w.mark == mark && w.ended > newest.began && !slices.ContainsFunc(all, func(later write) bool { return later.began > w.ended })
+		}
+		if version-newest.version > 1 || (mark == newest.mark) != (version == newest.version) || !slices.ContainsFunc(all, isLast) {
+			t.Errorf("row %d has value %d at version %d, and its newest write is %+v", id, mark, version, newest)
 		}
 	}
 }
@@ -209,12 +215,12 @@ func TestPipelinedWritersGetPastDeletesOfTheirRowAndKeepTheirOrder(t *testing.T)
 	}
 }
 
-// Hosts may have said "not found" at every version until the other writer's. So the racer's write cannot be ordered before that one.
+// Hosts may have said "not found" at every version until the other writer's. So the racer's write cannot be acknowledged below that one.
 func TestNoWriteIsAcknowledgedAtAVersionAtWhichItsRowWasNotFound(t *testing.T) {
 	other, address := startOrigin(t)
 	service := publishService(t, address)
 	var copies atomic.Int64
-	var notFoundAt atomic.Uint64
+	var notFoundAt, createdAt atomic.Uint64
 	racer := openWriter(t, address, "racer", delayed(func() {
 		var err error
 		switch copies.Add(1) {
@@ -224,7 +230,10 @@ func TestNoWriteIsAcknowledgedAtAVersionAtWhichItsRowWasNotFound(t *testing.T) {
 			var read *freshetv1.ReadResponse
 			if read, err = service.Read(t.Context(), &freshetv1.ReadRequest{Table: "items", Ids: []uint64{1}}); err == nil {
 				notFoundAt.Store(read.Versions[0])
-				_, err = other.Publish(t.Context(), marked(1, 1))
+				var created []uint64
+				if created, err = other.Publish(t.Context(), marked(1, 1)); err == nil {
+					createdAt.Store(created[0])
+				}
 			}
 		}
 		if err != nil {
@@ -235,7 +244,7 @@ func TestNoWriteIsAcknowledgedAtAVersionAtWhichItsRowWasNotFound(t *testing.T) {
 	if err != nil || copies.Load() < 2 {
 		t.Fatalf("after %d copies: %v", copies.Load(), err)
 	}
-	if mark, version := readMark(t, service, 1); mark != 2 || version != versions[0] {
+	if mark, version := readMark(t, service, 1); versions[0] <= createdAt.Load() || mark != 1 || version != versions[0]+1 {
 		t.Errorf("the racer got version %d, the row was not found at %d, and now has value %d at %d", versions[0], notFoundAt.Load(), mark, version)
 	}
 }

@@ -61,3 +61,25 @@ func TestASlowRequestLandsOverNoLaterWriteOfTheSameBytes(t *testing.T) {
 		t.Errorf("the origin has %v, want the successor's zero; error %v", read, err)
 	}
 }
+
+func TestContentionForOneRowGivesNoOtherRowANewVersion(t *testing.T) {
+	fast, address := startConfiguredOrigin(t, roundedConfiguration, nil)
+	publish := func(id uint64) (version uint64) {
+		versions, err := fast.Publish(t.Context(), client.Batch{Table: "items", IDs: []uint64{id}, Weights: []float32{0}})
+		if err != nil {
+			t.Error(err)
+			return 0
+		}
+		return versions[0]
+	}
+	first := publish(2)
+	slow := openWriter(t, address, "slow", delayed(func() {
+		publish(1)
+		if again := publish(2); again != first {
+			t.Errorf("the row was acknowledged at version %d, though it had that value at version %d", again, first)
+		}
+	}))
+	if _, err := slow.Publish(t.Context(), client.Batch{Table: "items", IDs: []uint64{1}, Weights: []float32{1}}); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,9 +1,7 @@
 package entry
 
 import (
-	"bytes"
 	"encoding/binary"
-	"slices"
 
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -20,7 +18,7 @@ const (
 	Rescue
 	// ExactAfter has Stamp.After need that very sequence. In older logs any as high would do.
 	ExactAfter
-	// yields says that 8 bytes come before the flags: Publish.YieldsAbove.
+	// yields says that 8 bytes come before the flags: Publish.YieldsAbove. Only older logs have it.
 	yields
 	// NoNewRows refuses the writes of rows that do not exist, since the group has reached its capacity.
 	NoNewRows
@@ -46,29 +44,4 @@ const afterAt = 1 + 3*8
 func AsRescue(entry []byte, judgedAt row.Version) []byte {
 	binary.LittleEndian.PutUint64(entry[afterAt:], uint64(judgedAt))
 	return WithFlags(entry, Bulk|Rescue|Provisional)
-}
-
-// Amend returns room empty bytes, and then a copy of a publish without some of its flags. Unless yieldAbove is zero, the copy has it as its YieldsAbove.
-func Amend(room int, publish []byte, cleared Flags, yieldAbove row.Version) []byte {
-	body, tail := amendedParts(publish, cleared, yieldAbove)
-	return slices.Concat(make([]byte, room), []byte{KindFlaggedPublish}, body, tail)
-}
-
-// IsAmended reports whether an entry is still what Amend made of a publish.
-func IsAmended(entry, publish []byte, cleared Flags, yieldAbove row.Version) bool {
-	body, tail := amendedParts(publish, cleared, yieldAbove)
-	rest, found := bytes.CutPrefix(entry[1:], body)
-	return entry[0] == KindFlaggedPublish && found && bytes.Equal(rest, tail)
-}
-
-func amendedParts(publish []byte, cleared Flags, yieldAbove row.Version) (body, tail []byte) {
-	body = publish[1:]
-	var flags Flags
-	if publish[0] == KindFlaggedPublish {
-		body, flags = body[:len(body)-1], Flags(body[len(body)-1])&^cleared
-	}
-	if yieldAbove != 0 {
-		tail, flags = binary.LittleEndian.AppendUint64(tail, uint64(yieldAbove)), flags|yields
-	}
-	return body, append(tail, byte(flags))
 }

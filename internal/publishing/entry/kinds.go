@@ -1,6 +1,6 @@
 // Package entry is the format of the entries in a group's log. An entry is one byte, its kind, and then a body.
 //
-// This package owns every kind's number, and the bodies on the path of a row: publishes, openings, merged entries and notes.
+// This package owns every kind's number, and the bodies on the path of a row: publishes, openings, claims, merged entries and notes.
 // The bodies of the other kinds are encoded beside the code of package ledger that applies them.
 //
 // Stored logs are replayed by later versions. So a number is never used again, and a body never changes its meaning.
@@ -21,9 +21,15 @@ const (
 	KindNotes = 3
 	// KindFlaggedPublish is followed by the body of a publish, and then one byte of Flags.
 	KindFlaggedPublish = 25
-	// KindMerged is followed by publishes and openings, each as | 4 bytes: length | entry |. They are applied in turn,
+	// KindMerged is followed by publishes, openings, claims and lapses, each as | 4 bytes: length | entry |. They are applied in turn,
 	// exactly as if each had a place of its own in the log, and share only the costs of Raft and of the disk.
 	KindMerged = 27
+	// KindClaim is followed by | Head | writer | 8 bytes for each key |, of a publish that was refused. Its version is that publish's ticket.
+	KindClaim = 28
+	// KindTicketedPublish is followed by the body of a publish, 8 bytes: its ticket, and one byte of Flags.
+	KindTicketedPublish = 29
+	// KindLapse is followed by 8 bytes: the floor below which tickets have lapsed. It takes no version.
+	KindLapse = 30
 	// KindRetryQuery is followed by the head and the writer of a publish, without its rows. It changes nothing.
 	KindRetryQuery = 90
 )

@@ -32,11 +32,11 @@ func TestAPackedPublishHasTheRowsAndTheHeadOfAPlainOne(t *testing.T) {
 	for _, format := range []row.Format{row.FP32, row.FP16, row.BF16} {
 		b, plain, short := publishOf(t, format, 9, 0x1p-8)
 		want, _ := Parse(plain)
-		got, err := Parse(Amend(0, short, 0, 77))
+		got, err := Parse(AppendTicketed(nil, short, 77))
 		if err == nil {
 			_, err = got.Expand()
 		}
-		if err != nil || len(short) > len(plain)*2/3 || got.Head != want.Head || !bytes.Equal(got.Rows, want.Rows) || got.YieldsAbove != 77 || !Publishes(short, b) {
+		if err != nil || len(short) > len(plain)*2/3 || got.Head != want.Head || !bytes.Equal(got.Rows, want.Rows) || got.Ticket != 77 || !Publishes(short, b) {
 			t.Errorf("%v: %d bytes were packed to %d, and came back as %+v: %v", format, len(plain), len(short), got, err)
 		}
 	}

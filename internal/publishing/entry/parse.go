@@ -10,7 +10,7 @@ import (
 
 // Publish is a parsed entry. Its slices alias the entry.
 type Publish struct {
-	// Kind is KindPublish for a flagged publish too.
+	// Kind is KindPublish for a flagged or ticketed publish too.
 	Kind byte
 	Head
 	Flags Flags
@@ -18,8 +18,10 @@ type Publish struct {
 	Writer, Keys, Importance, Values []byte
 	// Rows is Keys, Importance and Values together, which is what the fingerprint covers.
 	Rows []byte
-	// YieldsAbove, unless zero, has the publish leave alone the rows that other writers have given a higher version.
+	// YieldsAbove, unless zero, has the publish leave alone the rows that other writers have given a higher version. Only older logs have it.
 	YieldsAbove row.Version
+	// Ticket, unless zero, is the version of the publish's claim.
+	Ticket row.Version
 }
 
 // Has reports whether the publish has a flag.
@@ -43,6 +45,13 @@ func Parse(entry []byte) (p Publish, err error) {
 	if p.Kind == KindFlaggedPublish && len(body) > 0 {
 		p.Kind, p.Flags, body = KindPublish, Flags(body[len(body)-1]), body[:len(body)-1]
 	}
+	if p.Kind == KindTicketedPublish {
+		if len(body) < 8+1 {
+			return p, ErrMalformed
+		}
+		tail := body[len(body)-8-1:]
+		p.Kind, p.Ticket, p.Flags, body = KindPublish, row.Version(binary.LittleEndian.Uint64(tail)), Flags(tail[8]), body[:len(body)-len(tail)]
+	}
 	if p.Has(yields) && len(body) >= 8 {
 		p.YieldsAbove, body = row.Version(binary.LittleEndian.Uint64(body[len(body)-8:])), body[:len(body)-8]
 	}
@@ -63,7 +72,7 @@ func Parse(entry []byte) (p Publish, err error) {
 	if p.Has(packed) {
 		isLayer, areRows = false, mayPack(p.Table, int(p.Writes))
 	}
-	if p.YieldsAbove != 0 && p.WriterBytes == 0 || keyBytes > 0 && !p.Table.Valid() || !isLayer && !areRows {
+	if max(p.YieldsAbove, p.Ticket) != 0 && p.WriterBytes == 0 || keyBytes > 0 && !p.Table.Valid() || !isLayer && !areRows {
 		return p, ErrMalformed
 	}
 	return p, nil

@@ -44,7 +44,7 @@ func storedRow(rows *rowset.Set, id row.Table, key row.Key) row.Row {
 	return row.Row{Version: rows.DroppedAt(table)}
 }
 
-// recordRefused follows a publish with NoNewRows, so that its retry can be told the same.
+// recordRefused follows a publish that may have refused rows, so that its retry can be told the same.
 func (l *Ledger) recordRefused(p publish, version row.Version, isSure bool) {
 	if len(p.Writer) == 0 {
 		return

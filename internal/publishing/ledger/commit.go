@@ -17,8 +17,8 @@ import (
 // members did. The entry has still been applied, so that later ones get the right versions. The trainer's retry is answered after a reload.
 var errAnswerInDoubt = group.ErrNotLeader
 
-// writeRows gives each copy its part of writes, under a version that has just been issued.
-func (l *Ledger) writeRows(now time.Duration, p publish, version row.Version) (err error) {
+// writeRows gives each copy its part of writes, under a version that has just been issued. If some are beaten, so has the next.
+func (l *Ledger) writeRows(now time.Duration, p publish, version row.Version, lost losses) (err error) {
 	picked := l.pickSamples(p)
 	var sparing exporter.Sparing
 	if p.Has(entry.SkipUnchanged) {
@@ -33,19 +33,34 @@ func (l *Ledger) writeRows(now time.Duration, p publish, version row.Version) (e
 				if p.Has(entry.NoNewRows) {
 					l.removeNew(at, version)
 				}
+				var putBacks []exporter.Write
+				if lost.beaten != nil {
+					putBacks = l.removeBeaten(at, lost, version)
+				}
 				l.sample(now, at, p, picked)
 				held.SetUndoLog(l.undo)
-				held.CommitLocked(now, version, l.writes[at], sparing)
+				if lost.beaten != nil {
+					held.CommitPairLocked(now, version, l.writes[at], sparing, putBacks)
+				} else {
+					held.CommitLocked(now, version, l.writes[at], sparing)
+				}
 			})
-			if damaged && (p.Has(entry.SkipUnchanged|entry.NoNewRows) || p.YieldsAbove != 0) {
+			if damaged && (p.Has(entry.SkipUnchanged|entry.NoNewRows) || p.YieldsAbove != 0 || lost.toFull != nil) {
 				err = errAnswerInDoubt
 			}
 		})
 	}
-	if p.Has(entry.NoNewRows) {
+	if p.Has(entry.NoNewRows) || lost.toFull != nil {
 		l.recordRefused(p, version, err == nil)
 	}
 	return err
+}
+
+// commitNoRows gives every copy a version that has just been issued, and that changes no row.
+func (l *Ledger) commitNoRows(now time.Duration, version row.Version) {
+	for at, held := range l.copies {
+		l.withCopy(at, func() { held.CommitLocked(now, version, nil, exporter.Sparing{}) })
+	}
 }
 
 // withCopy calls use with a copy locked, and reports whether its rows are damaged afterwards.
@@ -78,6 +93,14 @@ func (l *Ledger) holdCopies(hold bool) {
 // mayHoldCopies reports whether applying an entry would reach the copies only through withCopy.
 // A term's first version also gives them its history, and a ledger that is behind digests rows.
 func (l *Ledger) mayHoldCopies(data []byte) bool {
-	isPlain := data[0] == entry.KindPublish || data[0] == entry.KindFlaggedPublish || data[0] == entry.KindOpen
-	return isPlain && l.nextTerm == 0 && !l.behind()
+	return isOnRowsPath(data[0]) && l.nextTerm == 0 && !l.behind()
+}
+
+// isOnRowsPath reports whether clients' requests become entries of a kind.
+func isOnRowsPath(kind byte) bool {
+	switch kind {
+	case entry.KindPublish, entry.KindFlaggedPublish, entry.KindTicketedPublish, entry.KindOpen, entry.KindClaim, entry.KindLapse:
+		return true
+	}
+	return false
 }

@@ -80,7 +80,7 @@ func TestAFlipInAnOlderReceiptDecidesNothing(t *testing.T) {
 		"a retry":          func(f fixture) { _, _ = f.Apply(0, f.entry(stamp(1, 2), 1)) },
 		"a query":          func(f fixture) { _, _ = f.Apply(0, entry.RetryQuery(f.entry(stamp(1, 2), 1))) },
 		"an earlier after": func(f fixture) { _, _ = f.Apply(0, next(f, 2, entry.ExactAfter)) },
-		"a yield":          func(f fixture) { _, _ = f.Apply(0, entry.Amend(0, next(f, 0, 0), 0, 1)) },
+		"a yield":          func(f fixture) { _, _ = f.Apply(0, yielding(f.entry(stamp(1, 6), 1), 1)) },
 		"an image":         func(f fixture) { _ = f.Freeze().Save(io.Discard) },
 	}
 	for where, flip := range flips {

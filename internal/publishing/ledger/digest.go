@@ -25,7 +25,7 @@ const (
 	withWriters = 1
 	// withClocks takes its place in a comparison in which clocksDigest counts as well.
 	withClocks = 2
-	// withChanges takes its place in a comparison in which changes.digest counts as well.
+	// withChanges takes its place in a comparison in which changes.digest and the ranks count as well.
 	withChanges = 3
 )
 
@@ -89,7 +89,7 @@ func (l *Ledger) beginDigest(body []byte) error {
 			l.running.Sum += l.clocksDigest()
 		}
 		if comparesChanges {
-			l.running.Sum += l.changes.digest()
+			l.running.Sum += l.changes.digest() + l.ranks.Digest()
 		}
 		l.dueAt, l.due, l.hurried = 0, row.Range{Bits: int(body[8])}, false
 		l.planPiece(0, 0)

@@ -20,6 +20,7 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/expiry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
+	"github.com/larkfeed/freshet/internal/publishing/overtaking"
 	"github.com/larkfeed/freshet/internal/publishing/precision"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
@@ -62,8 +63,9 @@ type summary struct {
 	ExpiryClocks   map[row.Table]expiry.Clock `json:",omitempty"`
 	// Changes is nil in the oldest images.
 	Changes   *changes
-	Rollbacks *rollbacks `json:",omitempty"`
-	Dating    *dating    `json:",omitempty"`
+	Rollbacks *rollbacks            `json:",omitempty"`
+	Dating    *dating               `json:",omitempty"`
+	Ranks     overtaking.SavedRanks `json:",omitzero"`
 	// RecordsSalvages is false in images from before Changes had those.
 	RecordsSalvages bool
 }
@@ -113,6 +115,7 @@ func (l *Ledger) Freeze() group.Image {
 	frozen.Rollbacks = l.rollbacks.Load()
 	frozen.Dating = l.dating.Load()
 	frozen.ExpiryClocks = l.clocks.save()
+	frozen.Ranks = l.ranks.Save()
 	frozen.Lineage = l.refusals.Save()
 	if l.writers.damaged() || len(frozen.Writers) != len(l.writers.names) {
 		l.MarkDamaged()
@@ -136,8 +139,10 @@ func (m *image) Save(w io.Writer) error {
 		return group.ErrMemory
 	}
 	slices.SortFunc(m.summary.Writers, byActivity)
+	m.summary.Ranks.Sort()
 	err := writeSection(w, m.summary.write)
-	if m.summary.lineageSum() != m.sum || m.catalog.Damaged() || slices.ContainsFunc(m.summary.Writers, func(w writer) bool { return w.damaged() }) {
+	if m.summary.lineageSum() != m.sum || m.catalog.Damaged() || m.summary.Ranks.Damaged() ||
+		slices.ContainsFunc(m.summary.Writers, func(w writer) bool { return w.damaged() }) {
 		m.ledger.MarkDamaged()
 		return group.ErrMemory
 	}
@@ -182,6 +187,7 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 	l.clocks.load(saved.ExpiryClocks)
 	l.writers = newWriters(saved.Writers)
 	l.writers.setForgottenEpoch(saved.ForgottenEpoch)
+	l.ranks = saved.Ranks.Load()
 	l.node.Learn(saved.Catalog) // it has the models' targets
 	for _, model := range saved.Models {
 		l.holdModel(now, model)

@@ -23,7 +23,7 @@ func TestAGuessKnowsEveryKindOfEntry(t *testing.T) {
 	harmless := []string{
 		"KindMerged", "KindRetryQuery", "KindExpiryClock", "KindGrids", "KindRollback", "KindTerm", "KindOverride", "KindWitness", "KindRegister",
 		"KindKey", "KindSalvage", "KindReopen", "KindRetiredSources", "KindRetiredForgotten", "KindNotes", "KindBeginDigest", "KindStepDigest",
-		"KindOldKey", "KindResume", "KindForeignSalvage", "KindComparison", "KindImport", "KindTrainers",
+		"KindOldKey", "KindResume", "KindForeignSalvage", "KindComparison", "KindImport", "KindTrainers", "KindLapse",
 	}
 	known := slices.Concat(kindsIn(t, "orphan.go", "take"), harmless)
 	for _, kind := range kindsIn(t, "ledger.go", "Apply") {

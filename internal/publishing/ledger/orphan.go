@@ -35,10 +35,14 @@ type guessedPublish struct {
 	sequence, fingerprint uint64
 }
 
+func nameOf(p entry.Publish) guessedPublish {
+	return guessedPublish{guessedEpoch{string(p.Writer), p.Epoch}, p.Sequence, p.Fingerprint}
+}
+
 // admits passes over a fenced publish, and a retry. But one that overtook an earlier publish took effect only when it was sent again.
 func (g guessedWriters) admits(p publish) bool {
-	epoch := guessedEpoch{string(p.Writer), p.Epoch}
-	sent := guessedPublish{epoch, p.Sequence, p.Fingerprint}
+	sent := nameOf(p.Publish)
+	epoch := sent.guessedEpoch
 	if p.Epoch < g.opened[epoch.writer] || g.seen[sent] && p.Sequence <= g.last[epoch] {
 		return false
 	}
@@ -56,6 +60,7 @@ type guesser struct {
 	// known names the tables' releases, and stops has each release's last Stop, of which only ID, Resumed and Steps count.
 	known *catalog.Catalog
 	stops map[string]Stop
+	guessedTickets
 }
 
 // guess replaces the ledger's rows by those of an orphan.
@@ -64,7 +69,7 @@ func (l *Ledger) guess(now time.Duration, orphan *group.Orphan) (Provenance, err
 	l.followModels(now, l.node.Catalog())
 	from := Provenance{Orphan: orphan.Terms}
 	writers := guessedWriters{map[string]uint64{}, map[guessedEpoch]uint64{}, map[guessedPublish]bool{}}
-	g := &guesser{l, now, orphan.Whole, writers, l.node.Catalog(), map[string]Stop{}}
+	g := &guesser{l, now, orphan.Whole, writers, l.node.Catalog(), map[string]Stop{}, newGuessedTickets()}
 	for data, err := range entry.Unmerged(orphan.Entries) {
 		if err != nil {
 			return from, err
@@ -78,10 +83,12 @@ func (l *Ledger) guess(now time.Duration, orphan *group.Orphan) (Provenance, err
 // since the folder's format keeps a later version's log out.
 func (g *guesser) take(data []byte) {
 	switch kind, body := data[0], data[1:]; kind {
-	case entry.KindPublish, entry.KindFlaggedPublish, entry.KindOpen, entry.KindExpire:
+	case entry.KindPublish, entry.KindFlaggedPublish, entry.KindTicketedPublish, entry.KindOpen, entry.KindExpire:
 		if p, err := parsePublish(data, byClient); err == nil {
 			g.takeRows(p)
 		}
+	case entry.KindClaim:
+		g.takeClaim(data)
 	case entry.KindDrop, entry.KindDropTables:
 		g.takeDrop(data)
 	case entry.KindRestore:
@@ -152,6 +159,9 @@ func (g *guesser) takeRows(p publish) {
 		}
 		return
 	case err == nil && !g.isStopped(p) && (!stamped || g.writers.admits(p)):
+		if stamped {
+			g.leaveOutBeaten(p, version)
+		}
 		for i, held := range g.copies {
 			if p.Kind == entry.KindExpire { // a row that this log has written may have been too young by then
 				g.writes[i] = slices.DeleteFunc(g.writes[i], func(write exporter.Write) (written bool) {

@@ -77,6 +77,7 @@ func (l *Ledger) override(now time.Duration, body []byte) (uint64, error) {
 			l.MarkDamaged()
 		}
 	}
+	l.endTickets()
 	version := l.version.NextEra(wall)
 	for version.Era() <= era {
 		version = version.NextEra(wall)

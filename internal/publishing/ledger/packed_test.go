@@ -43,7 +43,7 @@ func TestAPackedEntryIsAppliedAndRefusedLikeAnyOther(t *testing.T) {
 	}
 	f.apply(stamp(5, 0), 0, nil)
 	first, err := f.Apply(0, packed)
-	again, retryErr := f.Apply(0, entry.Amend(0, packed, entry.SkipUnchanged, 0))
+	again, retryErr := f.Apply(0, entry.AppendTicketed(nil, packed, 1))
 	if err != nil || retryErr != nil || first == 0 || again != first {
 		t.Fatalf("version %d (%v), and %d for a retry (%v)", first, err, again, retryErr)
 	}

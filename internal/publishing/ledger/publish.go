@@ -27,6 +27,8 @@ const (
 type publish struct {
 	entry.Publish
 	by author
+	// hasLapsed says that its ticket is no longer in force.
+	hasLapsed bool
 }
 
 // parsePublish adds the flags that an entry's author implies.
@@ -41,7 +43,7 @@ func parsePublish(data []byte, by author) (publish, error) {
 			err = entry.ErrMalformed
 		}
 	}
-	return publish{p, by}, err
+	return publish{Publish: p, by: by}, err
 }
 
 // commit applies a publish or an opening. It is the one way by which clients, rollbacks and expiry write rows.
@@ -79,6 +81,7 @@ func (l *Ledger) commit(now time.Duration, data []byte, by author) (version row.
 	if p.Has(entry.Rescue) && max(l.changes.Written, l.changes.Salvages.Compared[p.Table]) > row.Version(p.After) {
 		return 0, errOvertaken
 	}
+	p.hasLapsed = l.ranks.HasLapsed(p.Publish)
 	next := l.version.Next(time.Unix(p.Second, 0))
 	switch version = next; {
 	case len(p.Writer) == 0:
@@ -100,12 +103,13 @@ func (l *Ledger) commit(now time.Duration, data []byte, by author) (version row.
 	if p.by == byExpiry {
 		l.removeUnexpired(p.Table)
 	}
-	if !l.issueForRows(next) {
+	lost := l.contest(p, next)
+	if !l.issueForRows(next) || lost.beaten != nil && !l.issueForRows(next+1) {
 		return 0, group.ErrNotLeader
 	}
-	l.setChanges(l.changes.afterPublish(next, p))
-	l.noteDate(next, p.Second)
-	return next, l.writeRows(now, p, next)
+	l.setChanges(l.changes.afterPublish(l.version, p))
+	l.noteDate(l.version, p.Second)
+	return next, l.writeRows(now, p, next, lost)
 }
 
 // takeWrites expands p, and fills writes with its rows. They may lie in memory, which the caller must free even after an error.

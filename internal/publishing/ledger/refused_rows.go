@@ -1,7 +1,7 @@
 package ledger
 
 // A retry must be told which rows its original refused. The rows cannot show that, since they may have been written since.
-// So the ledger keeps a record of each publish with NoNewRows, for as long as the publish can be retried.
+// So the ledger keeps a record of each publish that may have refused some, for as long as the publish can be retried.
 //
 // A member that replays a publish over an image that ran ahead cannot make that record, for the same reason. So the records are
 // saved after the rows, and a replay never replaces one. If an image has a row that is newer than a publish, the publish had
@@ -82,7 +82,7 @@ func (rs *refusedRows) add(by *writer, version row.Version, refused positionSet,
 	rs.byWriter[string(by.Name)] = records
 }
 
-// of returns the rows that a remembered publish refused. One with no record did not have NoNewRows.
+// of returns the rows that a remembered publish refused. One with no record refused none.
 func (rs *refusedRows) of(by *writer, version row.Version) (refused positionSet, isIntact bool) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()

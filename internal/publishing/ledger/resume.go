@@ -36,7 +36,7 @@ func (l *Ledger) resume(now time.Duration, body []byte) (uint64, error) {
 	if !l.issue(version) {
 		return 0, group.ErrNotLeader
 	}
-	_ = l.writeRows(now, publish{Publish: entry.Publish{Flags: entry.Bulk}}, version) // it compares no rows, and so cannot fail
+	l.commitNoRows(now, version)
 	return uint64(version), nil
 }
 

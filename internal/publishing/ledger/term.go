@@ -65,6 +65,8 @@ func (l *Ledger) nameTerm(body []byte) error {
 			return nil
 		}
 		term.ID = l.history.TermOf(l.version).Continuation(term.ID)
+	} else {
+		l.endTickets()
 	}
 	if flags&keepsRegister != 0 && l.version == 0 {
 		l.refusals.Register(nil)

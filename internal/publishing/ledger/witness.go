@@ -34,7 +34,7 @@ func (l *Ledger) applyRegister(now time.Duration, body []byte) error {
 		if !l.issue(version) {
 			return group.ErrNotLeader
 		}
-		_ = l.writeRows(now, publish{Publish: entry.Publish{Flags: entry.Bulk}}, l.version) // it compares no rows, and so cannot fail
+		l.commitNoRows(now, l.version)
 	}
 	l.refusals.Register(transitions)
 	// A relay may have connected while its suspension was on its way. It must have no later version from here.

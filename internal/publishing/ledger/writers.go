@@ -15,6 +15,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/entry"
+	"github.com/larkfeed/freshet/internal/publishing/overtaking"
 )
 
 // A group's memory of writers is bounded. One that is forgotten is refused until it is opened in an epoch
@@ -240,6 +241,8 @@ func (ws *writers) admit(p publish, version row.Version) (row.Version, error) {
 		return 0, fmt.Errorf("after: %w: send sequence %d again, and then this one", ErrEarly, p.After)
 	case p.Has(entry.ExactAfter) && p.After < last && w.hasSkipped(p.After):
 		return 0, fmt.Errorf("after: %w: sequence %d was not published, and a later one was: send this one without `after`", ErrEarly, p.After)
+	case p.hasLapsed:
+		return 0, overtaking.ErrLapsed
 	}
 	if err := w.checkKnowsOwnRows(p); err != nil {
 		return 0, err

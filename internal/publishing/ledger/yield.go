@@ -1,6 +1,6 @@
 package ledger
 
-// The ledger's part in keeping a killed trainer's requests off later rows; see package overtaking.
+// Logs and images of 4783cbfe may have publishes that yield. This file replays them, and answers their retries. New entries have tickets instead.
 //
 // A publish that yields leaves alone each live row that another writer has given a version above YieldsAbove. It counts as having
 // written that row at YieldsAbove, which no other publish has, and as having been replaced at once. So its answer gives that version.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"testing"
 
@@ -9,6 +10,12 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/entry"
 )
+
+// yielding returns a publish without flags as a leader of 4783cbfe amended it.
+func yielding(publish []byte, above row.Version) []byte {
+	const yields = 1 << 4
+	return entry.WithFlags(binary.LittleEndian.AppendUint64(bytes.Clone(publish), uint64(above)), yields)
+}
 
 func TestASecondCopyYieldsOnlyTheRowsThatOthersHaveWrittenSinceItsRefusal(t *testing.T) {
 	f := newFixture(t)
@@ -24,7 +31,7 @@ func TestASecondCopyYieldsOnlyTheRowsThatOthersHaveWrittenSinceItsRefusal(t *tes
 	rows := batch.Batch{Table: table, IDs: []uint64{0, 1, 3, 4}, Values: bytes.Repeat([]byte{4, 0, 0, 0}, 4), Deletes: []uint64{2}}
 	plain := f.entryOf(stamp(1, 2), rows)
 	yielded := map[uint32]uint64{1: refusal, 4: refusal}
-	version := f.expectUnchanged(entry.Amend(0, plain, 0, row.Version(refusal)), yielded)
+	version := f.expectUnchanged(yielding(plain, row.Version(refusal)), yielded)
 	for id, want := range []uint64{version, theirs, theirs, version, version} {
 		f.View().Read(table, []row.Key{table.Key(uint64(id))}, func(_ int, r row.Row) {
 			if r.Deleted() || uint64(r.Version) != want {
@@ -54,7 +61,7 @@ func TestASecondCopyIsRefusedIfItsWritersOwnRowsCannotBeToldFromOthers(t *testin
 	for sequence := range uint64(remembered) {
 		f.apply(stamp(1, 1+sequence), 1, nil)
 	}
-	if _, err := f.Apply(0, entry.Amend(0, f.entry(stamp(1, 1+remembered), 2), 0, refusal)); !errors.Is(err, ErrEarly) {
+	if _, err := f.Apply(0, yielding(f.entry(stamp(1, 1+remembered), 2), refusal)); !errors.Is(err, ErrEarly) {
 		t.Errorf("it got %v", err)
 	}
 }

@@ -53,26 +53,35 @@ func newRacetrack() *racetrack {
 	return &racetrack{Judge: NewJudge(), now: time.Hour, sequence: map[string]uint64{}}
 }
 
+func (v Verdict) refuses() bool { return v.Action != Log }
+
 // send returns the request's arrival. After a refusal, the writer's next has the same sequence.
 func (r *racetrack) send(writer string, b batch.Batch) (arrive func() Verdict) {
-	r.now += time.Millisecond
-	p, sent := publishOf(writer, r.sequence[writer]+1, b), r.now
-	p.Flags = entry.SkipUnchanged
+	arrival := r.sendPublish(publishOf(writer, r.sequence[writer]+1, b))
 	return func() Verdict {
-		r.Forget(r.now)
-		verdict := r.Admit(r.now, p, sent)
-		if r.version++; verdict.Answered != nil {
-			verdict.Answered(r.version)
-		}
-		if !verdict.Overtaken {
+		verdict := arrival()
+		if !verdict.refuses() {
 			r.sequence[writer]++
 		}
 		return verdict
 	}
 }
 
+func (r *racetrack) sendPublish(p entry.Publish) (arrive func() Verdict) {
+	r.now += time.Millisecond
+	sent := r.now
+	return func() Verdict {
+		r.Forget(r.now)
+		verdict := r.Admit(r.now, p, sent)
+		if r.version++; verdict.Answered != nil {
+			verdict.Answered(r.version, nil)
+		}
+		return verdict
+	}
+}
+
 func (r *racetrack) open(writer string) {
-	r.Admit(r.now, parsed(entry.EncodeOpen(time.Time{}, entry.Stamp{Writer: writer, Epoch: 1})), Undated)
+	r.Admit(r.now, parsed(entry.EncodeOpen(time.Time{}, entry.Stamp{Writer: writer, Epoch: 1})), 0)
 }
 
 // behind sends row 1 on a path with some delay, during which another writer publishes a batch.
@@ -94,17 +103,17 @@ func TestOnlyARequestThatMayHaveBeenOvertakenIsRefused(t *testing.T) {
 		"other rows":                            {time.Millisecond, writes(items, 2, 3), false},
 		"very many other rows":                  {9 * time.Second, writes(items, run(2, 60_000)...), false},
 		"another table":                         {time.Millisecond, writes(users, 1), false},
-		"other rows that were forgotten":        {2 * keepWritesFor, writes(items, 2), true},
-		"forgotten rows of a different table's": {2 * keepWritesFor, writes(users, 1), false},
+		"other rows that were forgotten":        {2 * keepNamesFor, writes(items, 2), true},
+		"forgotten rows of a different table's": {2 * keepNamesFor, writes(users, 1), false},
 	} {
-		if refused := newRacetrack().behind(test.delay, test.theirs).Overtaken; refused != test.refused {
+		if refused := newRacetrack().behind(test.delay, test.theirs).refuses(); refused != test.refused {
 			t.Errorf("behind %s, it is refused: %v", name, refused)
 		}
 	}
 
 	r := newRacetrack()
 	first, second := r.send("alone", writes(items, run(0, 60_000)...)), r.send("alone", writes(items, 0))
-	if first().Overtaken || second().Overtaken {
+	if first().refuses() || second().refuses() {
 		t.Error("a writer has overtaken itself")
 	}
 }
@@ -117,7 +126,7 @@ func TestACrowdThatSharesNoRowIsNeverRefused(t *testing.T) {
 		stalled = append(stalled, r.send(fmt.Sprint("trainer-", i), writes(items, run(500*i, 500)...)))
 	}
 	for i, arrive := range stalled {
-		if verdict := arrive(); verdict.Overtaken || verdict.Rewrite || verdict.YieldAbove != 0 {
+		if verdict := arrive(); verdict.refuses() || verdict.Ticket != 0 {
 			t.Fatalf("trainer %d got %+v", i, verdict)
 		}
 	}
@@ -131,25 +140,27 @@ func TestASlowRequestIsComparedWithManyRows(t *testing.T) {
 			r.send("fast", writes(items, run(firstOfTheirs+60_000*part, 60_000)...))()
 		}
 		r.now += 3 * time.Second
-		if refused := arrive().Overtaken; refused != want {
+		if refused := arrive().refuses(); refused != want {
 			t.Errorf("behind the rows from %d on, it is refused: %v", firstOfTheirs, refused)
 		}
 	}
 }
 
 // The leader cannot tell a second copy whose trainer has been killed from one whose trainer lives, so no copy lands as it is.
-func TestASlowTrainerThatSharesAHotRowIsNotStarvedAndNeverLandsOverIt(t *testing.T) {
-	for _, delay := range []time.Duration{time.Millisecond, 50 * time.Millisecond, time.Second, 15 * time.Second} {
-		r := newRacetrack()
-		for range 1000 {
-			if !r.behind(delay, writes(items, 1)).Overtaken {
-				t.Fatalf("on a path of %v, a first copy landed", delay)
+func TestASlowTrainerThatSharesAHotRowLandsWithItsSecondCopyAndItsTicket(t *testing.T) {
+	for _, theirs := range []batch.Batch{writes(items, 1), deletes(1)} {
+		for _, delay := range []time.Duration{time.Millisecond, 50 * time.Millisecond, time.Second, 15 * time.Second} {
+			r := newRacetrack()
+			for range 100 {
+				if first := r.behind(delay, theirs); first.Action != Claim {
+					t.Fatalf("on a path of %v, a first copy got %+v", delay, first)
+				}
+				ticket := r.version
+				if second := r.behind(delay, theirs); second.refuses() || second.Ticket != ticket {
+					t.Fatalf("on a path of %v, the second copy got %+v, after a claim at %d", delay, second, ticket)
+				}
+				r.now += time.Second
 			}
-			refusedAt := r.version
-			if second := r.behind(delay, writes(items, 1)); second.Overtaken || second.YieldAbove != refusedAt {
-				t.Fatalf("on a path of %v, the second copy got %+v, after a refusal at %d", delay, second, refusedAt)
-			}
-			r.now += time.Second
 		}
 	}
 }
@@ -157,107 +168,171 @@ func TestASlowTrainerThatSharesAHotRowIsNotStarvedAndNeverLandsOverIt(t *testing
 func TestASecondCopyThatStalledIsRefusedAndItsPathIsLearnt(t *testing.T) {
 	r := newRacetrack()
 	r.behind(time.Millisecond, writes(items, 1))
-	if !r.behind(5*time.Second, writes(items, 1)).Overtaken || r.behind(5*time.Second, writes(items, 1)).Overtaken {
+	if !r.behind(2*leastPatience, writes(items, 1)).refuses() || r.behind(2*leastPatience, writes(items, 1)).refuses() {
 		t.Error("the stalled copy landed, or the next one did not")
 	}
 }
 
-func TestARefusalExcusesNoRequestThatWasSentBeforeIt(t *testing.T) {
+func TestATicketExcusesNoCopyThatWasSentBeforeItAndIsNotRenewed(t *testing.T) {
 	r := newRacetrack()
 	first, second := r.send("killed", writes(items, 1)), r.send("killed", writes(items, 1))
 	r.send("other", writes(items, 1))()
-	if !first().Overtaken || !second().Overtaken {
-		t.Error("a killed trainer's request landed")
+	first()
+	ticket := r.version
+	if verdict := second(); verdict.Action != Refuse {
+		t.Errorf("a killed trainer's other copy got %+v", verdict)
+	}
+	if verdict := r.send("killed", writes(items, 1))(); verdict.Ticket != ticket {
+		t.Errorf("a later copy got %+v, and not ticket %d", verdict, ticket)
 	}
 }
 
-func TestASecondCopyNeverYieldsToADeleteAndSeesWritesOfTheSameBytes(t *testing.T) {
+// The successor's first copy is overtaken by one of the killed trainer's requests. The next of those must not get in ahead of its second.
+func TestARequestThatIsRefusedStillOvertakesOthers(t *testing.T) {
+	r := newRacetrack()
+	first, second := r.sendPublish(publishOf("killed", 1, writes(items, 1))), r.sendPublish(publishOf("killed", 2, writes(items, 2)))
+	successor := r.send("successor", writes(items, 1, 2))
+	if first().refuses() || !successor().refuses() || !second().refuses() {
+		t.Error("the killed trainer's second request ranks above its successor")
+	}
+}
+
+// A group's members are all frozen, so their clock shows no time between a request's sending and a later write.
+func TestAWriteInTheMillisecondOfARequestsSendingOvertakesIt(t *testing.T) {
+	r := newRacetrack()
+	r.Admit(r.now, publishOf("successor", 1, writes(items, 1)), r.now)
+	for range 2 {
+		verdict := r.Admit(r.now, publishOf("killed", 1, writes(items, 1)), r.now)
+		if !verdict.refuses() {
+			t.Fatalf("it got %+v", verdict)
+		}
+		if verdict.Answered != nil {
+			verdict.Answered(1, nil)
+		}
+	}
+}
+
+func (r *racetrack) sendPipeline(writer string, length int, b batch.Batch) (arrivals []func() Verdict) {
+	for i := range uint64(length) {
+		p := publishOf(writer, i+1, b)
+		p.After = i
+		arrivals = append(arrivals, r.sendPublish(p))
+	}
+	return arrivals
+}
+
+func countActions(arrivals []func() Verdict) map[Action]int {
+	counts := map[Action]int{}
+	for _, arrive := range arrivals {
+		counts[arrive().Action]++
+	}
+	return counts
+}
+
+func TestAWholePipelineGetsPastAHotRowWithItsSecondCopies(t *testing.T) {
+	r := newRacetrack()
+	for _, want := range []Action{Claim, Log} {
+		arrivals := r.sendPipeline("slow", 64, writes(items, 1))
+		r.send("fast", writes(items, 1))()
+		if counts := countActions(arrivals); counts[want] != 64 {
+			t.Fatalf("want action %d for all, and got %v", want, counts)
+		}
+	}
+}
+
+func TestALongPipelineClaimsOnlySoManyRows(t *testing.T) {
+	r := newRacetrack()
+	arrivals := r.sendPipeline("slow", 8, writes(items, run(0, mostRowsBehind/2)...))
+	r.send("fast", writes(items, 1))()
+	if counts := countActions(arrivals); counts[Claim] != 3 || counts[Refuse] != 5 {
+		t.Errorf("the actions were %v", counts)
+	}
+}
+
+// A plain Publish repeats its parts for all groups until all pass at once. Groups that took turns at refusing would starve it.
+func TestARepeatOfASecondCopyThatHasLandedIsNotRefused(t *testing.T) {
+	r := newRacetrack()
+	for copies := range 4 {
+		arrive := r.sendPublish(publishOf("slow", 1, writes(items, 1)))
+		r.send("fast", writes(items, 1))()
+		if refused := arrive().refuses(); refused != (copies == 0) {
+			t.Errorf("copy %d is refused: %v", copies+1, refused)
+		}
+	}
+}
+
+func TestTheFloorPassesOnlyTicketsThatAreSpentOrHaveLapsed(t *testing.T) {
+	r := newRacetrack()
+	killed := r.send("killed", writes(items, 1))
+	r.behind(time.Millisecond, writes(items, 1))
+	spent := r.version
+	killed()
+	unused := r.version
+	expect := func(want row.Version) {
+		t.Helper()
+		if floor := r.Forget(r.now); floor != want {
+			t.Errorf("the floor is %d, want %d", floor, want)
+		}
+	}
+	expect(spent)
+	r.behind(time.Millisecond, writes(items, 1))
+	expect(unused)
+	r.now += 2 * leastPatience
+	expect(unused + 1)
+}
+
+func TestARequestWhoseTicketTheMembersHaveLetLapseGetsAnother(t *testing.T) {
 	r := newRacetrack()
 	r.behind(time.Millisecond, writes(items, 1))
-	if !r.behind(time.Millisecond, deletes(1)).Overtaken {
-		t.Error("it landed behind a delete of its row")
-	}
-	if !r.send("fast", writes(items, 1))().Rewrite || r.send("fast", writes(users, 1))().Rewrite {
-		t.Error("while it is expected, its table's rows can keep their versions, or another table's cannot")
-	}
-	if r.behind(time.Millisecond, deletes(2)).Overtaken {
-		t.Error("the delete of another row keeps it out")
-	}
-	if r.now += 2 * leastPatience; r.send("fast", writes(items, 1))().Rewrite {
-		t.Error("rows are rewritten long after the race")
+	r.now += time.Millisecond
+	r.Admit(r.now, publishOf("slow", 1, writes(items, 1)), r.now).Answered(0, ErrLapsed)
+	if verdict := r.behind(time.Millisecond, writes(items, 1)); verdict.Action != Claim {
+		t.Errorf("it got %+v", verdict)
 	}
 }
 
 // An import, or a mirror that resumes, publishes only the rows that it finds different.
-func TestAnOpeningShutsOutEarlierRequestsAndStarvesNobody(t *testing.T) {
-	r := newRacetrack()
-	arrive, ofUsers := r.send("slow", writes(items, 1)), r.send("other", writes(users, 1))
-	r.open("import")
-	if len(r.BeginRead(r.now, items)) > 0 {
-		t.Error("the first read waits")
-	}
-	if r.now += time.Second; !arrive().Overtaken || ofUsers().Overtaken {
-		t.Fatal("a request from before the read landed, or one for another table did not")
-	}
-	if len(r.BeginRead(r.now, items)) > 0 {
-		t.Error("the same import's next read waits")
-	}
-	arrive = r.send("slow", writes(items, 1))
-	r.open("next import")
-	awaited := r.BeginRead(r.now, items)
-	if len(awaited) != 1 || isClosed(awaited[0].Done) {
-		t.Fatalf("the next import's read waits for %v", awaited)
-	}
-	if r.now += time.Second; arrive().Overtaken || !isClosed(awaited[0].Done) {
-		t.Error("openings starve a slow trainer, or the read goes on waiting")
+var comparisons = map[string]func(r *racetrack) Barrier{
+	"an opening and a read": func(r *racetrack) Barrier {
+		r.open(fmt.Sprint("import at ", r.now))
+		return r.BeginRead(r.now, items)
+	},
+	"a comparison": func(r *racetrack) Barrier { return r.Compare(r.now, items) },
+}
+
+func TestABarrierShutsOutEarlierRequestsEvenWithATicket(t *testing.T) {
+	for name, compare := range comparisons {
+		r := newRacetrack()
+		r.behind(time.Second, writes(items, 1))
+		ticketed, plain, ofUsers := r.send("slow", writes(items, 1)), r.send("other", writes(items, 2)), r.send("third", writes(users, 1))
+		if compare(r) != Raised || r.BeginRead(r.now, items) != Standing {
+			t.Errorf("%s: it raises no barrier, or each read does", name)
+		}
+		if !ticketed().refuses() || !plain().refuses() || ofUsers().refuses() {
+			t.Errorf("%s: a request from before it landed, or one for another table did not", name)
+		}
 	}
 }
 
-func TestARaceForRowsExcusesNoRequestFromBeforeAnOpening(t *testing.T) {
-	r := newRacetrack()
-	r.behind(time.Second, writes(items, 1))
-	arrive := r.send("slow", writes(items, 1))
-	r.open("import")
-	r.BeginRead(r.now, items)
-	if !arrive().Overtaken {
-		t.Error("it landed")
-	}
-}
-
-func TestAReadWaitsForADeadTrainerOnlyUntilItsSecondCopyCannotLand(t *testing.T) {
-	r := newRacetrack()
-	arrive := r.send("killed", writes(items, 1))
-	r.open("import")
-	r.BeginRead(r.now, items)
-	arrive()
-	arrive = r.send("killed", writes(items, 1))
-	r.open("next import")
-	r.now = r.BeginRead(r.now, items)[0].Until + time.Millisecond
-	if len(r.BeginRead(r.now, items)) > 0 || !arrive().Overtaken {
-		t.Error("the read still waits, or the copy landed behind it")
-	}
-}
-
-func TestAReadWaitsForAStalledRequestThatHasJoinedTheLog(t *testing.T) {
-	r := newRacetrack()
-	sent := r.now
-	r.open("import")
-	verdict := r.Admit(r.now, publishOf("slow", 1, writes(items, 1)), sent)
-	awaited := r.BeginRead(r.now, items)
-	if verdict.Overtaken || len(awaited) != 1 || isClosed(awaited[0].Done) {
-		t.Fatalf("it got %+v, and the read waits for %v", verdict, awaited)
-	}
-	if verdict.Answered(1); !isClosed(awaited[0].Done) {
-		t.Error("the read goes on waiting")
-	}
-}
-
-func isClosed(done <-chan struct{}) bool {
-	select {
-	case <-done:
-		return true
-	default:
-		return false
+func TestConstantComparisonsStarveNoSlowTrainerAndWaitOnlyBrieflyForADeadOne(t *testing.T) {
+	for name, compare := range comparisons {
+		for _, isKilled := range []bool{false, true} {
+			r := newRacetrack()
+			for copies := range 3 {
+				arrive := r.send("slow", writes(items, 1))
+				if isDeferred := compare(r) == Deferred; isDeferred != (copies == 2) {
+					t.Fatalf("%s during copy %d is deferred: %v", name, copies+1, isDeferred)
+				}
+				if r.now += 100 * time.Millisecond; isKilled && copies == 2 {
+					r.now += 2 * leastRightOfWay
+				} else if refused := arrive().refuses(); refused != (copies < 2) {
+					t.Fatalf("%s: copy %d is refused: %v", name, copies+1, refused)
+				}
+			}
+			if compare(r) != Raised {
+				t.Errorf("%s still waits", name)
+			}
+		}
 	}
 }
 
@@ -265,7 +340,7 @@ func TestTrainersThatOpenTogetherSendTheirFirstBatchesOnce(t *testing.T) {
 	r := newRacetrack()
 	for i := range uint64(1000) {
 		arrive := r.send(fmt.Sprint("trainer-", i), writes(items, i))
-		if r.open(fmt.Sprint("trainer-", i+1)); arrive().Overtaken {
+		if r.open(fmt.Sprint("trainer-", i+1)); arrive().refuses() {
 			t.Fatalf("the first batch of trainer %d was refused", i)
 		}
 	}
@@ -293,11 +368,11 @@ func compareWithAPlainList(t *testing.T, record recentRows) {
 		want := slices.ContainsFunc(all, func(o named) bool {
 			return o.at >= r.sent && o.writer != r.writer && o.Table == r.Table && o.ids[0] <= ids[len(ids)-1] && ids[0] <= o.ids[len(o.ids)-1]
 		})
-		if got := record.overtook(r, r.Len()); got != want {
+		if got := record.overtook(r); got != want {
 			t.Fatalf("at %v it says %v", now, got)
 		}
 		outcomes[want]++
-		record.add(now, r, 0, r.Len())
+		record.add(now, r)
 		record.forget(now)
 		all = append(all, named{r, now, ids})
 	}

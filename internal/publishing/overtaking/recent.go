@@ -85,9 +85,9 @@ type recorded struct {
 // bucketOf needs no hash, since a key is scrambled already. Its low bits pick the partition, and so are alike within a group.
 func bucketOf(key row.Key) int { return int(key >> 32 % buckets) }
 
-// add records a request's rows from one position up to another.
-func (rs *recentRows) add(now time.Duration, r request, from, to int) {
-	for from < to {
+// add records a request's rows.
+func (rs *recentRows) add(now time.Duration, r request) {
+	for from, to := 0, r.Len(); from < to; {
 		s := rs.segmentWithRoom()
 		s.requests = append(s.requests, recorded{r.writer, r.Table, now, len(s.keys)})
 		rs.writers = rs.writers.followedBy(r.writer, now)
@@ -138,22 +138,14 @@ func (rs *recentRows) dropOldest() {
 	}
 }
 
-// overtook reports whether another writer may have named one of a request's first rows since it was sent.
-func (rs *recentRows) overtook(r request, rows int) bool { return rs.search(r, rows, r.Key) }
-
-// named reports whether another writer may have named one of some rows of a request's table since a time.
-func (rs *recentRows) named(r request, keys []row.Key, since time.Duration) bool {
-	r.sent = since
-	return rs.search(r, len(keys), func(i int) row.Key { return keys[i] })
-}
-
-func (rs *recentRows) search(r request, rows int, keyAt func(int) row.Key) bool {
-	if rows == 0 || !rs.writers.overtook(r) {
+// overtook reports whether another writer may have named one of a request's rows since it was sent.
+func (rs *recentRows) overtook(r request) bool {
+	if !rs.writers.overtook(r) {
 		return false
 	}
 	if from, end := rs.placesSince(r.sent); from < end {
-		for position := range rows {
-			if rs.chainHas(r, keyAt(position), from, end) {
+		for position := range r.Len() {
+			if rs.chainHas(r, r.Key(position), from, end) {
 				return true
 			}
 		}

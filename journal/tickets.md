@@ -1,0 +1,51 @@
+# Writers that share a row are ordered by tickets
+
+**Problem.** [The rule for late writes](late-writes.md) had been patched five times, with yields, reservations, turns, rewrites and pipelines. Models that tested `4783cbfe` still found that one kill lost a successor's rows ([1201](bugs/1201-killed-trainer-lands-over-its-successor.md), [1202](bugs/1202-killed-trainer-lands-over-a-standbys-mirror.md)), and that four trainers stopped a group with no fault at all ([1203](bugs/1203-trainers-that-share-rows-deadlock.md)). Three lesser bugs had the same root: a row's version says when a write landed, and not when its trainer lived.
+
+**Decision.** The rule is replaced by Thomas's write rule, with stamps that the log issues only when writers meet. [Package `overtaking`](../internal/publishing/overtaking/judge.go) has the rule and its argument, and [`tickets.go`](../internal/publishing/ledger/tickets.go) the put-back. The reservations, rewrites and pipelines are deleted. `yield.go` stays only to replay old logs.
+
+**The promise.** A write never lands over a write or comparison that began after its trainer last sent anything. Four things cannot be had beside it:
+
+- The same from a live call's *first* sending. A stalled request looks like one that began later, so a paused trainer that wakes can still win.
+- One message under contention, for the same reason.
+- Every write being served. A far writer's hot row must lose, or the near writer must wait.
+- No refusal ever of writers that share nothing, since the leader's memory is finite.
+
+## Designs that lost
+
+A model first tried these in a throw-away random model of one group, in which the tickets passed a million runs.
+
+| design | why it lost |
+|---|---|
+| A stamp that the client holds already | It can predate a write that was acknowledged before the call began. It failed 20 runs of 64 |
+| A fresh stamp for each call | It is right, but costs every writer a round trip, and leaves today's clients out |
+| The row's version as its stamp, as before | A simple form failed 1,705 runs of 100,000, and still 20 of 2,634 once refusals named their rows |
+| Fencing at an opening | It misses a successor that is at work already. It failed 20 runs of 64 |
+| Leases, or waiting out silent writers | On paper: the successor waits for a lease or loses rows within it, and short ones stop trainers that pause |
+| Ranks on the leader alone | On paper: a winner in flight may still fail, and its losers with it |
+| Answering a beaten row with its ticket, or putting nothing back | A version then names two values, or is never reached. Each failed 20 runs of 63 |
+
+## What building it changed
+
+- **One lock is not enough for the put-back.** The first plan was two commits under one hold of a copy's lock. But a feed promises a region the frontier from before each change that it lacks. A host could then have said "not found" at the very version of the beaten write. So `CommitPairLocked` passes over that version. Reading the feeds' floors showed this, and no test had.
+- **A beaten change that would leave its row as it is needs no put-back.** So in a rounded table an unchanged row keeps its version under contention too.
+- **Only a request that gets its rank names its rows.** The model named every copy. A copy with a ticket was named at its claim, so naming it again only refuses more requests.
+- **A ticket is used even if nothing has overtaken its copy.** That saves a search, and gives the simpler rule that whatever others wrote since the refusal stays.
+- **A read waits for the queue, and logs nothing.** A sketch logged an entry for each read, which would have stopped exports from a group with a full disk.
+- **Comparisons are spaced only for a request that has been shut out twice.** A killed trainer's requests arrive once, so they delay no successor.
+- **A tie with the term's beginning is refused.** The old check let a request pass that was sent in the very millisecond in which a leader began. The new simulation lost a comparison that way, at seed 862.
+- **The floor is an entry of its own,** proposed once a second. Riding on claims, it would never have ended the last ones.
+- **The ranks are capped at 524,288 rows a group,** by letting the oldest tickets lapse. Refusing new claims at the cap was the first idea, but then one dead trainer's ticket would have stopped everybody else.
+
+## Tests
+
+[`internal/simulation/order`](../internal/simulation/order/doc.go) runs the real judge, entries and ledgers through kills, changes of leader, reloads from images that ran ahead, deletes and the capacity. Its checker searches for a legal order, and knows nothing of tickets. The archive `4783cbfe-yields` has yielded rows in its checkpoints and its logs.
+
+## Costs
+
+- The Raft protocol is 8, and an origin's folder has format 9. There are three new kinds of entry, and images have the ranks.
+- Writers that share no row pay one more counter for each request. While claims exist, each member looks every row up in a map.
+- A contested request's keys are logged twice. A put-back crosses the links, as the write would have.
+- A comparison refuses, once, the requests for its table that are on their way.
+- `OpenWriter`, and a plain `Publish` that is refused as overtaken, answer 4 ms later.
+- A row's version may be that of a put-back, which no publish has returned.
