@@ -36,6 +36,14 @@ type knownCatalog struct {
 // Catalog returns what the node knows the origin to have recorded, or nil if it knows nothing yet.
 func (n *Node) Catalog() *catalog.Catalog { return n.catalog.current.Load() }
 
+// SummedCatalog is Catalog with its hash from when it was learned.
+func (n *Node) SummedCatalog() *catalog.Summed {
+	if summed := n.catalog.summed.Load(); summed != nil {
+		return summed
+	}
+	return (*catalog.Catalog)(nil).Summed()
+}
+
 // CatalogDamaged reports whether the node's catalog has changed in memory since it was learned, as by a flipped bit.
 func (n *Node) CatalogDamaged() bool { return n.catalog.summed.Load().Damaged() }
 
@@ -84,8 +92,8 @@ func (n *Node) learnLocked(news *signedCatalog) {
 	n.catalog.holders.Store(holders)
 	n.catalog.signed.Store(news)
 	n.takeBounds(merged)
-	n.catalog.current.Store(merged)
 	n.catalog.summed.Store(merged.Summed())
+	n.catalog.current.Store(merged)
 	n.forgetLost(merged)
 	if n.hooks.CatalogChanged != nil {
 		n.hooks.CatalogChanged(merged)

@@ -58,8 +58,10 @@ func (n *Node) SignAgain() {
 	n.catalog.learning.Lock()
 	defer n.catalog.learning.Unlock()
 	if known := n.Catalog(); known != nil {
-		n.catalog.signed.Store(n.sign(known))
-		n.wakePeers()
+		if signed := n.sign(known); !n.CatalogDamaged() {
+			n.catalog.signed.Store(signed)
+			n.wakePeers()
+		}
 	}
 }
 

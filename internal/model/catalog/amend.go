@@ -29,6 +29,8 @@ type Poll struct {
 	// LeastRevision is the lowest to give to a new catalog. If it follows the wall clock, an origin
 	// that was restored from a backup does not use the revisions again that it has lost.
 	LeastRevision uint64
+	// Author is the node that polls.
+	Author Author
 	// Lost has catalogs that the origin once recorded, and that the one to amend may not include.
 	Lost []*Catalog
 	// MayReshape lets a lost catalog be replaced by one that gives a table another shape. That hides the
@@ -66,19 +68,23 @@ func (c *Catalog) Amend(poll Poll) *Catalog {
 		}
 	}
 	isNew := c == nil && len(poll.Held) == 0
-	if !amended.Receipts.Upgraded && (isNew || poll.AllAnswered && poll.RescueOver) {
+	if isNew || poll.AllAnswered && poll.RescueOver {
 		amended.upgradeReceipts(poll)
+		amended.checkEmptyTables(poll)
 	}
 	if len(parents) == 1 { // otherwise the poll's evidence is about other lists
 		amended.Relays, amended.Changes = c.amendRelays(poll, next)
 		amended.amendSwitches(c, poll)
-		if c.stamped() && amended.Receipts.Upgraded == c.Receipts.Upgraded && maps.Equal(amended.Tables, c.Tables) && amended.Settings.equal(c.Settings) && maps.EqualFunc(amended.Switches, c.Switches, Switch.equal) {
+		if c.stamped() && amended.Receipts.EmptyChecked == c.Receipts.EmptyChecked && maps.Equal(amended.Tables, c.Tables) && amended.Settings.equal(c.Settings) && maps.EqualFunc(amended.Switches, c.Switches, Switch.equal) {
 			return c
 		}
 	}
 	amended.noteRemoved(parents)
 	amended.tidyReceipts()
-	amended.stamp(next, parents)
+	amended.stamp(poll.Author, next, parents)
+	if amended.checkSize() != nil {
+		return c // status tells of a file that differs from the catalog, and `freshet reopen` of a lost one
+	}
 	return amended
 }
 

@@ -23,7 +23,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// MaxTables is the most tables that a cluster may have, apart from those of retired releases. A catalog of so many still fits in one frame.
+// MaxTables is the most tables that a cluster may have, apart from those of retired releases.
 const MaxTables = 10_000
 
 // Catalog is what the origin has recorded. It is never changed once shared.
@@ -40,6 +40,8 @@ type Catalog struct {
 	Revision uint64
 	// Lineage names the newest catalogs that this one descends from, in order, and then itself.
 	Lineage []Stamp `json:",omitempty"`
+	// Authors has, for good, the newest revision of each author among this catalog and all that it descends from.
+	Authors map[Author]uint64 `json:",omitempty"`
 	Settings
 	// Releases has each release by name, and Switches the live ones; see switchKey. Both are empty until a release or a model is added; see releases.go.
 	Releases map[string]Release `json:",omitempty"`

@@ -21,8 +21,6 @@ const (
 	MaxReleaseName = 32
 	// MaxTableName is the length of the longest full name.
 	MaxTableName = 128
-	// maxEncodedBytes is the size beyond which no load begins. It leaves room in a frame for the receipts of those that are running.
-	maxEncodedBytes = 1800 << 10
 )
 
 var (
@@ -39,8 +37,13 @@ type Edit struct {
 	hadReleases bool
 }
 
-// Edit returns the catalog after a change, or c itself if that changes nothing. leastRevision is as in a Poll.
+// Edit is EditAs for a line of catalogs that has only one author, as in a simulation.
 func (c *Catalog) Edit(leastRevision uint64, change func(Edit) error) (*Catalog, error) {
+	return c.EditAs(0, leastRevision, change)
+}
+
+// EditAs returns the catalog after a change, or c itself if that changes nothing. leastRevision is as in a Poll.
+func (c *Catalog) EditAs(author Author, leastRevision uint64, change func(Edit) error) (*Catalog, error) {
 	before := c.draft()
 	before.Releases, before.Switches = copyOf(c.Releases), copyOf(c.Switches)
 	// What was implied is spelt out, so that a switch of one region moves no other.
@@ -61,10 +64,10 @@ func (c *Catalog) Edit(leastRevision uint64, change func(Edit) error) (*Catalog,
 		e.draft.Releases, e.draft.Switches = nil, nil
 	}
 	e.draft.tidyReceipts()
-	e.draft.Receipts.mergePoints()
-	e.draft.stamp(e.revision, []*Catalog{c})
-	if size := len(e.draft.Encode()); size > maxEncodedBytes && len(e.draft.Receipts.Loads) > len(c.Receipts.Loads) {
-		return nil, fmt.Errorf("the record of tables and loads would take %d bytes, and may take %d: finish some loads, or load more tables in one", size, maxEncodedBytes)
+	e.draft.Receipts.mergePoints(c.AnyBound())
+	e.draft.stamp(author, e.revision, []*Catalog{c})
+	if err := e.draft.checkSize(); err != nil {
+		return nil, err
 	}
 	return e.draft, nil
 }

@@ -20,8 +20,13 @@ import (
 // go back to relays that 3 replaced. So a catalog names those that it descends from, and replaces no other.
 // A node that holds 3 hands it back to the origin, which records a 5 that descends from both (see absorb).
 
-// maxLineage is how many catalogs a lineage names. One that is older than all of those is taken for an ancestor.
+// maxLineage is how many catalogs a lineage names one by one. The older ones are known by their authors.
 const maxLineage = 64
+
+// Author is the random id of one origin process, for as long as its log of group 0 does not go back. Each catalog that an author
+// gets recorded therefore descends from all its earlier ones, and the newest of them stands for them all, as in a vector clock.
+// Zero stands for all earlier versions of Freshet, whose catalogs count as one line.
+type Author uint64
 
 // Stamp names one catalog. The hash tells apart two that were given the same revision.
 type Stamp struct {
@@ -33,11 +38,14 @@ type Stamp struct {
 func (c *Catalog) stamped() bool { return c != nil && len(c.Lineage) > 0 }
 
 // stamp gives a catalog that is not shared yet its revision, and a lineage that has all of its parents'.
-func (c *Catalog) stamp(revision uint64, parents []*Catalog) {
-	c.Revision, c.Lineage = revision, nil
+func (c *Catalog) stamp(author Author, revision uint64, parents []*Catalog) {
+	c.Revision, c.Lineage, c.Authors = revision, nil, map[Author]uint64{author: revision}
 	for _, parent := range parents {
-		if parent != nil {
+		if parent.stamped() {
 			c.Lineage = append(c.Lineage, parent.Lineage...)
+			for earlier, newest := range parent.authors() {
+				c.Authors[earlier] = max(c.Authors[earlier], newest)
+			}
 		}
 	}
 	slices.SortFunc(c.Lineage, func(a, b Stamp) int { return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Hash, b.Hash)) })
@@ -45,6 +53,22 @@ func (c *Catalog) stamp(revision uint64, parents []*Catalog) {
 	sum := sha256.Sum256(c.Encode())
 	c.Lineage = append(c.Lineage, Stamp{Revision: revision, Hash: binary.BigEndian.Uint32(sum[:])})
 	c.Lineage = c.Lineage[max(0, len(c.Lineage)-maxLineage):]
+}
+
+// authors returns Authors, also for a catalog from before there were any.
+func (c *Catalog) authors() map[Author]uint64 {
+	if len(c.Authors) == 0 {
+		return map[Author]uint64{0: c.Revision}
+	}
+	return c.Authors
+}
+
+// namedAbove returns a revision above which the lineage names every ancestor.
+func (c *Catalog) namedAbove() uint64 {
+	if len(c.Lineage) < maxLineage {
+		return 0
+	}
+	return c.Lineage[0].Revision
 }
 
 // Includes reports whether c is the other catalog, or was recorded in the knowledge of it.
@@ -56,10 +80,18 @@ func (c *Catalog) Includes(other *Catalog) bool {
 		return false
 	case !other.stamped():
 		return c.stamped() || c.mergeUnstamped(other) == c
-	case len(c.Lineage) == maxLineage && other.Revision < c.Lineage[0].Revision:
+	case slices.Contains(c.Lineage, other.Lineage[len(other.Lineage)-1]):
 		return true
+	case !c.stamped() || other.Revision > c.namedAbove():
+		return false
 	}
-	return slices.Contains(c.Lineage, other.Lineage[len(other.Lineage)-1])
+	ours := c.authors()
+	for author, newest := range other.authors() {
+		if ours[author] < newest {
+			return false
+		}
+	}
+	return true
 }
 
 // Forks reports whether each of two catalogs was recorded without the knowledge of the other.
@@ -68,13 +100,29 @@ func (c *Catalog) Forks(other *Catalog) bool {
 }
 
 // lastShared returns the revision of the newest catalog that c and one of some others both descend from, or zero.
-func (c *Catalog) lastShared(others []*Catalog) uint64 {
+func (c *Catalog) lastShared(others []*Catalog) (last uint64) {
+	for _, other := range others {
+		if c.stamped() && other.stamped() {
+			last = max(last, c.lastSharedWith(other))
+		}
+	}
+	return last
+}
+
+func (c *Catalog) lastSharedWith(other *Catalog) (last uint64) {
 	for _, stamp := range slices.Backward(c.Lineage) {
-		if slices.ContainsFunc(others, func(other *Catalog) bool { return other != nil && slices.Contains(other.Lineage, stamp) }) {
+		if slices.Contains(other.Lineage, stamp) {
 			return stamp.Revision
 		}
 	}
-	return 0
+	theirs := other.authors()
+	for author, newest := range c.authors() {
+		// Both lineages would name a later one. If they do not, the author's machine was rolled back with its memory.
+		if shared := min(newest, theirs[author]); shared <= max(c.namedAbove(), other.namedAbove()) {
+			last = max(last, shared)
+		}
+	}
+	return last
 }
 
 // reshapes reports whether c gives some table of another catalog a different shape.

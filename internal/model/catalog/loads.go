@@ -25,6 +25,8 @@ const (
 	HalfLoaded
 	// Lost stands for a load of which a restored origin may lack rows.
 	Lost
+	// Abandoned stands for a first publish whose trainer was replaced by one that leaves rows out.
+	Abandoned
 )
 
 // Load is something that fills tables.
@@ -40,6 +42,8 @@ type Load struct {
 	Epoch uint64 `json:",omitzero"`
 	// Replaces says that the load is to be all of its tables, so that its end makes up for earlier loads.
 	Replaces bool `json:",omitzero"`
+	// LeavesRowsOut is for a trainer that does not publish the rows which its tables lack.
+	LeavesRowsOut bool `json:",omitzero"`
 	// Began is the revision at which it last opened a table.
 	Began uint64 `json:",omitzero"`
 	// Overrides changes with each override of any group, and is as it was when the load began. An override may lose acknowledged rows.
@@ -67,11 +71,16 @@ func (l Load) ends(earlier Load) bool {
 	switch {
 	case earlier.Kind == Lost:
 		return l.Kind == Import && l.IDs == earlier.IDs && l.IDs != 0
+	case earlier.Kind == Abandoned:
+		return l.Kind == Trainer && !l.LeavesRowsOut && earlier.Began <= l.Began
 	case earlier.Kind == Import && earlier.Writer == "":
 		return l.Kind != Trainer
 	}
 	return l.isRunOf(earlier)
 }
+
+// MayBeRunning is false for a load that only stands for missing rows.
+func (l Load) MayBeRunning() bool { return l.Kind == Import || l.Kind == Trainer || l.Kind == Rollback }
 
 // isImportBeside reports whether l is an import that the beginning of another has not fenced by opening the same writer.
 func (l Load) isImportBeside(other Load) bool { return l.Epoch != 0 && l.Writer != other.Writer }
@@ -92,6 +101,8 @@ func (l Load) Reason(release string) string {
 		return "a rollback has not finished: wait for it, or run it again"
 	case HalfLoaded:
 		return fmt.Sprintf("the export or salvage %q was made during a load: import one that is whole, or run %s if it has all the rows", l.Name, force)
+	case Abandoned:
+		return "a trainer did not finish its first publish, and the next had initial=False: attach one with initial=True, or run " + force + " if its rows are not needed"
 	case Lost:
 		return "the origin was restored after it was filled: import all of it again with --others delete, or start its trainer, or run " + force + " if it has all the rows by now"
 	}
@@ -145,7 +156,7 @@ func (c *Catalog) isLiveEverywhere(name string) bool {
 // Trainers that began at different revisions stay apart, since each table's beginning decides which loads can make up for it.
 func (r *Receipts) open(load Load) {
 	joins := func(earlier Load) bool {
-		return load.isRunOf(earlier) && (load.Kind != Trainer || earlier.Began == load.Began)
+		return load.isRunOf(earlier) && (load.Kind != Trainer || earlier.Began == load.Began && earlier.LeavesRowsOut == load.LeavesRowsOut)
 	}
 	if i := slices.IndexFunc(r.Loads, joins); i >= 0 {
 		load.Tables = slices.Concat(load.Tables, r.Loads[i].Tables)
@@ -174,7 +185,8 @@ func (r *Receipts) strike(isOver func(Load, row.Table) bool) {
 }
 
 // BeginLoad opens some tables, given by their full names, and returns an error if one cannot be filled.
-// startsEmpty says whether the load is about to give a table its first rows. Hosts then refuse that table until it has a receipt.
+// startsEmpty says whether the load is about to give rows to a table that has none. If that may be the table's first load,
+// hosts refuse it until the load has ended, whatever receipt it has, and whatever else has it open.
 func (e Edit) BeginLoad(load Load, tables []string, startsEmpty func(name string) bool) error {
 	c := e.draft
 	if err := c.CheckFillable(tables); err != nil {
@@ -184,14 +196,12 @@ func (e Edit) BeginLoad(load Load, tables []string, startsEmpty func(name string
 	opened := map[string]bool{}
 	for _, name := range tables {
 		table := c.Tables[name]
-		if load.Kind == Trainer && c.IsRunning(load, table) {
+		isFirst := c.MayAwaitFirstLoad(table) && startsEmpty(name)
+		if load.Kind == Trainer && c.IsRunning(load, table) && !isFirst && (load.LeavesRowsOut || c.AwaitsTrainersRows(table)) {
 			continue // so that a thousand ranks make one catalog
 		}
-		receipt := c.ReceiptOf(table)
-		if c.TableState(table) == Plain {
-			receipt.Served = !startsEmpty(name)
-		}
-		receipt.Revision = e.revision
+		receipt, recorded := c.Receipts.Tables[table]
+		receipt.Served, receipt.Revision = (receipt.Served || !recorded) && !isFirst, e.revision
 		if load.Kind == Import {
 			receipt.Imported = e.revision
 		}
@@ -231,6 +241,18 @@ func (c *Catalog) HasLoad(kind LoadKind, table row.Table) bool {
 // IsRunning reports whether a load has a table open, and no override has come since it began.
 func (c *Catalog) IsRunning(load Load, table row.Table) bool {
 	return slices.ContainsFunc(c.Receipts.Loads, func(own Load) bool { return own.isRunOf(load) && own.Overrides == load.Overrides && own.has(table) })
+}
+
+// AwaitsTrainersRows reports whether a trainer has begun to publish all of a table's rows, and has not finished.
+func (c *Catalog) AwaitsTrainersRows(table row.Table) bool {
+	return slices.ContainsFunc(c.Receipts.Loads, func(load Load) bool { return load.Kind == Trainer && !load.LeavesRowsOut && load.has(table) })
+}
+
+// Abandon keeps some tables open until a trainer that begins from now on has published all their rows, or they are replaced.
+func (e Edit) Abandon(tables []row.Table) {
+	if len(tables) > 0 {
+		e.draft.Receipts.open(Load{Kind: Abandoned, Began: e.revision, Tables: tables})
+	}
 }
 
 // IsOverridden reports whether a load is on record from before an override.
@@ -292,7 +314,7 @@ func (e Edit) FinishLoad(load Load, endings map[string]Ending, point Point) {
 	if len(partial.Tables) > 0 {
 		c.Receipts.open(partial)
 	}
-	c.addPoint(point, e.revision)
+	c.addTakenPoint(point, e.revision)
 	for name, ending := range endings {
 		table := c.Tables[name]
 		if _, isOwn := outcomes[table]; !isOwn {
@@ -311,6 +333,9 @@ func (e Edit) FinishLoad(load Load, endings map[string]Ending, point Point) {
 		hasNoOtherPart := ending.Outcome == OnlyThese && !mayGetMore || ending.Outcome == Mixed || len(others) == 0
 		if !receipt.Served && hasNoOtherPart {
 			receipt.Served, receipt.First, receipt.Needed = true, point.ID, point.ID
+			if load.Kind != Rollback {
+				receipt.Since = point.ID
+			}
 		}
 		if !isEverywhere[ReleaseOf(name)] {
 			receipt.Needed = point.ID
@@ -368,7 +393,7 @@ func (e Edit) noteLoad(name string, ended []row.Version) {
 // vouchFor gives all of a release's tables a receipt on the operator's word.
 func (e Edit) vouchFor(release string, point Point) {
 	c := e.draft
-	c.addPoint(point, e.revision)
+	c.addTakenPoint(point, e.revision)
 	for _, table := range c.idsOf(release) {
 		receipt, recorded := c.Receipts.Tables[table]
 		if recorded && !receipt.Served {

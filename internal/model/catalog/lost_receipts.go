@@ -48,7 +48,10 @@ func (e Edit) RecordRescue(rescue Rescue) {
 	c.Receipts.loseAll(Rollback, e.revision)
 	// Another group may have reported the same.
 	broken := slices.DeleteFunc(slices.Clone(rescue.Broken), func(name string) bool { return c.ReceiptOf(c.Tables[name]).Last == 0 })
-	unservable := slices.DeleteFunc(slices.Clone(rescue.Unservable), func(name string) bool { return c.ReceiptOf(c.Tables[name]).Needed == 0 })
+	unservable := slices.DeleteFunc(slices.Clone(rescue.Unservable), func(name string) bool {
+		receipt := c.ReceiptOf(c.Tables[name])
+		return receipt.Needed == 0 && !receipt.Served
+	})
 	c.breakReceipts(broken, unservable, e.revision, c)
 	for _, name := range unservable {
 		if release := ReleaseOf(name); e.hadReleases && !c.Releases[release].State.Ended() {
@@ -94,7 +97,8 @@ func (c *Catalog) absorbReceipts(lost *Catalog, shared, revision uint64, poll Po
 	for _, name := range lost.Names() {
 		theirs, recorded := lost.Receipts.Tables[lost.Tables[name]]
 		_, isKnown := c.Receipts.Tables[c.Tables[name]]
-		isNews := theirs.Revision > shared || !isKnown && !poll.RescueOver
+		isOfUpgrade := theirs.Revision == 0
+		isNews := theirs.Revision > shared || !isKnown && (!poll.RescueOver || isOfUpgrade && !slices.Contains(poll.Held, lost.Tables[name]))
 		if recorded && isNews && c.Tables[name] == lost.Tables[name] && !c.hasNamesakeOf(lost, ReleaseOf(name)) {
 			names = append(names, name)
 		}
@@ -156,7 +160,7 @@ func (c *Catalog) absorbLateReceipts(lost *Catalog, names []string, shared, revi
 		switch {
 		case ours.Revision > shared && ours.IDs == theirs.IDs && ours.IDs != 0:
 		case release.State == Complete && theirRelease.completedSince(release):
-		case !c.IsLive(of) && lacksNeeded, ours == Receipt{} && lacksNeeded && !hasRows.has(table):
+		case !c.IsLive(of) && lacksNeeded, !ours.Issued && (ours.Served || ours == Receipt{}) && (lacksNeeded || theirs.Issued) && !hasRows.has(table):
 			unservable = append(unservable, name)
 		case !c.IsLive(of):
 			broken = append(broken, name)

@@ -85,8 +85,11 @@ func (c *Catalog) convert(name string, older olderRelease) {
 	}
 }
 
-// upgradeReceipts gives a receipt to each table that is being served. It names no point, so that every backup proves it.
+// upgradeReceipts gives a receipt to each table that is being served. It names no point, so every backup that has rows of the table proves it.
 func (c *Catalog) upgradeReceipts(poll Poll) {
+	if c.Receipts.Upgraded {
+		return
+	}
 	c.Receipts.Upgraded = true
 	held, killed := Load{Tables: slices.Sorted(slices.Values(poll.Held))}, Load{Tables: slices.Sorted(slices.Values(poll.OlderUnfinished))}
 	unfinished := Load{Name: "some files, before the upgrade"}
@@ -101,5 +104,23 @@ func (c *Catalog) upgradeReceipts(poll Poll) {
 	}
 	if len(unfinished.Tables) > 0 {
 		c.Receipts.open(unfinished)
+	}
+}
+
+// checkEmptyTables takes back the receipts that the conversion of a release gave to its empty tables.
+// A rollback may have renewed such a receipt since, so it is known by the lack of a first load, and of any completion.
+func (c *Catalog) checkEmptyTables(poll Poll) {
+	if c.Receipts.EmptyChecked {
+		return
+	}
+	c.Receipts.EmptyChecked = true
+	held := Load{Tables: slices.Sorted(slices.Values(poll.Held))}
+	for name, table := range c.Tables {
+		receipt := c.ReceiptOf(table)
+		wasCompleted := receipt.Since != 0 || len(c.Releases[ReleaseOf(name)].Versions) > 0
+		if receipt.Issued && !held.has(table) && receipt.First == 0 && !wasCompleted {
+			receipt.Issued = false
+			c.Receipts.put(table, receipt)
+		}
 	}
 }

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+	"encoding/base64"
 	"slices"
 	"strconv"
 	"strings"
@@ -9,7 +11,7 @@ import (
 
 // A receipt's options describe the table's rows, so they go back with those in a rollback, and go with them into an export.
 
-// mostFormerOptions bounds how many changes of its options a receipt remembers. Before those, it had none.
+// mostFormerOptions bounds how many changes of its options a receipt remembers one by one. One more word stands for all earlier ones.
 const mostFormerOptions = 4
 
 // formerOptions has a word "UNTIL:OPTIONS" for each change, oldest first, with the time in Unix microseconds.
@@ -27,12 +29,25 @@ func (r Receipt) notingOptions(former string, until Point) Receipt {
 		r.Needed = until.ID
 	}
 	if len(changes) > mostFormerOptions+1 {
+		_, oldest, _ := strings.Cut(changes[0], ":")
+		until, next, _ := strings.Cut(changes[1], ":")
 		changes = changes[1:]
-		forgottenUntil, _, _ := strings.Cut(changes[0], ":")
-		changes[0] = forgottenUntil + ":"
+		changes[0] = until + ":" + standingFor(oldest, next)
 	}
 	r.Former = formerOptions(strings.Join(changes, " "))
 	return r
+}
+
+// standingFor returns options by which the rows of two times may both be judged.
+func standingFor(earlier, later string) string {
+	if earlier == "" || later == "" || earlier == later {
+		return cmp.Or(later, earlier)
+	}
+	ours, theirs := Receipt{Options: earlier}.DecodedOptions(), Receipt{Options: later}.DecodedOptions()
+	if unpackOptions(ours) != nil && unpackOptions(theirs) != nil && OtherScoring(ours, theirs)+OtherScoring(theirs, ours) == "" {
+		return later
+	}
+	return base64.StdEncoding.EncodeToString(forgottenOptions)
 }
 
 // lastOptions passes over the times with none, as after the import of a checkpoint.

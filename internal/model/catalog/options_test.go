@@ -3,7 +3,9 @@ package catalog
 import (
 	"bytes"
 	"compress/zlib"
+	"encoding/base64"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,9 +19,29 @@ func TestAReceiptKnowsItsLastOptionsAndGuessesNoEarlierOnes(t *testing.T) {
 		receipt.Options = options
 		receipt = receipt.notingOptions(former, Point{Versions: []row.Version{row.Version(10 * (i + 1))}})
 	}
-	for i, want := range []string{"", "", "", "c", "c", "d", "e", "f", "g"} {
+	forgotten := base64.StdEncoding.EncodeToString(forgottenOptions)
+	for i, want := range []string{forgotten, forgotten, forgotten, "c", "c", "d", "e", "f", "g"} {
 		if got := receipt.optionsAt(time.UnixMicro(int64(10*i + 5))); got != want {
 			t.Errorf("at %d µs the options were %q, want %q", 10*i+5, got, want)
+		}
+	}
+}
+
+func TestARollbackIsRefusedRowsWithOtherOptionsHoweverOftenThoseHaveChanged(t *testing.T) {
+	for modes, isRefused := range map[string]bool{
+		"mean,sum,sum,sum,sum,sum,sum,sum": true,
+		"mean,,sum,,sum,,sum,,sum":         true,
+		"mean,sum,":                        true, // rankers go on with the options from before the import
+		"sum,,sum,,sum,,sum,,sum":          false,
+	} {
+		var receipt Receipt
+		for i, mode := range strings.Split(modes, ",") {
+			former := receipt.Options
+			receipt.Options = base64.StdEncoding.EncodeToString(packedOptions(mode, i))
+			receipt = receipt.notingOptions(former, Point{Versions: []row.Version{row.Version(10 * (i + 1))}})
+		}
+		if option := receipt.OtherScoringAt(time.UnixMicro(15)); (option != "") != isRefused {
+			t.Errorf("after %s, the first load's rows differ in %q", modes, option)
 		}
 	}
 }

@@ -4,14 +4,15 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// mostPointVersions bounds the versions in all of a catalog's points together.
-const mostPointVersions = 2048
+// A catalog keeps usualPoints, and up to mostPoints while some host may have yet to reach them.
+const usualPoints, mostPoints = 64, 1024
 
 // PointID is a hash of a point. It is never zero.
 type PointID uint64
@@ -30,6 +31,7 @@ type Point struct {
 	// OwnTerms says that every group's moment has its OwnTerm.
 	OwnTerms bool `json:",omitzero"`
 	// Salvaged has, for each group that has lost the point and got its rows back from a salvage, a moment after that rescue.
+	// A point that has no terms of its own gets the moments of the next one that has.
 	Salvaged map[int]Moment `json:",omitempty"`
 }
 
@@ -81,6 +83,12 @@ func (c *Catalog) Point(id PointID) Point {
 	return Point{}
 }
 
+// addTakenPoint is addPoint for one that the origin has just taken.
+func (c *Catalog) addTakenPoint(point Point, revision uint64) {
+	c.Receipts.lendTerms(point)
+	c.addPoint(point, revision)
+}
+
 func (c *Catalog) addPoint(point Point, revision uint64) {
 	if point.ID != 0 && c.Point(point.ID).ID == 0 {
 		point.Revision = cmp.Or(point.Revision, revision)
@@ -88,26 +96,68 @@ func (c *Catalog) addPoint(point Point, revision uint64) {
 	}
 }
 
-// mergePoints keeps the catalog small when thousands of tables are loaded one by one. Of the two points
-// that are closest in time, the later stands for both. That asks more of hosts and rescues, and never less.
-func (r *Receipts) mergePoints() {
-	for len(r.Points) > 8 && (len(r.Points) > 64 || len(r.Points)*len(r.Points[0].Versions) > mostPointVersions) {
-		gapAfter := func(i int) row.Version { return r.Points[i+1].Versions[0] - r.Points[i].Versions[0] }
-		closest := 0
-		for i := range len(r.Points) - 1 {
-			if gapAfter(i) < gapAfter(closest) {
-				closest = i
+// lendTerms lets a point that has terms of its own prove the earlier ones that got none, since it follows all their rows.
+func (r *Receipts) lendTerms(later Point) {
+	for i, point := range r.Points {
+		if point.OwnTerms || len(point.Tags) == 0 || !later.OwnTerms || point.Versions[0] >= later.Versions[0] {
+			continue
+		}
+		point.Salvaged = copyOf(point.Salvaged)
+		for group, version := range point.Versions {
+			if moment := later.MomentsOf(group)[0]; !point.Salvaged[group].OwnTerm && moment.Version > version {
+				point.Salvaged[group] = moment
 			}
 		}
-		earlier, later := r.Points[closest].ID, r.Points[closest+1].ID
-		for table, receipt := range r.Tables {
-			for _, id := range receipt.points() {
-				if *id == earlier {
-					*id = later
-				}
-			}
-			r.Tables[table] = receipt
-		}
-		r.Points = slices.Delete(r.Points, closest, closest+1)
+		r.Points[i] = point
 	}
+}
+
+// mergePoints keeps the catalog small when thousands of tables are loaded one by one. Of two points
+// that are next in time, the later stands for both. That asks more of rescues, and never less.
+//
+// It must not ask more of a host, which would then refuse a table that it has served. So the point of a first load
+// gives way only to one that is older than the bound, which every host that may answer has passed.
+func (r *Receipts) mergePoints(bound time.Duration) {
+	for isOver(r.Points, usualPoints) {
+		isFirst := map[PointID]bool{}
+		for _, receipt := range r.Tables {
+			isFirst[receipt.First] = true
+		}
+		newest := r.Points[len(r.Points)-1].Versions[0].Time()
+		var mergeable []int
+		for i, later := range r.Points[1:] {
+			if !isFirst[r.Points[i].ID] || newest.Sub(later.Versions[0].Time()) > bound {
+				mergeable = append(mergeable, i)
+			}
+		}
+		gapAfter := func(i int) row.Version { return r.Points[i+1].Versions[0] - r.Points[i].Versions[0] }
+		switch {
+		case isOver(r.Points[:len(mergeable)+1], usualPoints):
+			r.mergeWithNext(slices.MinFunc(mergeable, func(a, b int) int { return cmp.Compare(gapAfter(a), gapAfter(b)) }))
+		case !isOver(r.Points, mostPoints):
+			return
+		case len(mergeable) > 0:
+			r.mergeWithNext(mergeable[0])
+		default:
+			r.mergeWithNext(0) // the oldest, which the most hosts have passed
+		}
+	}
+}
+
+// isOver reports whether there are more points than a limit, or than fit in as many bytes as those of a cluster with 32 groups.
+func isOver(points []Point, limit int) bool {
+	return len(points) > 8 && (len(points) > limit || len(points)*len(points[0].Versions) > 32*limit)
+}
+
+func (r *Receipts) mergeWithNext(i int) {
+	earlier, later := r.Points[i].ID, r.Points[i+1].ID
+	for table, receipt := range r.Tables {
+		for _, id := range receipt.points() {
+			if *id == earlier {
+				*id = later
+			}
+		}
+		r.Tables[table] = receipt
+	}
+	r.Points = slices.Delete(r.Points, i, i+1)
 }

@@ -14,6 +14,8 @@ import (
 //	Plain ──► FirstLoad ──► Whole ◄──► Open
 //	  └────────────────────────────────┘    if it had rows
 //
+// Only the end of a first load shows that a table has been filled. Until then an empty table goes to FirstLoad from any state.
+//
 // A load opens its tables before its first row, and its end gives them a receipt (loads.go). A receipt names a point in
 // the origin's history (points.go). If a rescue cannot prove that point, the table is open again (lost_receipts.go).
 // journal/receipts.md has the reasons.
@@ -42,6 +44,8 @@ type Receipts struct {
 	Loads []Load `json:",omitempty"`
 	// Upgraded says that the tables which were served before there were receipts have been given theirs.
 	Upgraded bool `json:",omitzero"`
+	// EmptyChecked says that those of them which had no rows have lost theirs again.
+	EmptyChecked bool `json:",omitzero"`
 }
 
 // Receipt is the record of one table.
@@ -58,8 +62,8 @@ type Receipt struct {
 	First  PointID `json:",omitzero"`
 	Needed PointID `json:",omitzero"`
 	Last   PointID `json:",omitzero"`
-	// Since is the point of the last completion, or of the last load into the release while it was live nowhere, other than a rollback.
-	// Either may have added rows that the table lacked, whatever receipt it had before.
+	// Since is the point of the last completion, first load, or load into the release while it was live nowhere, other than a rollback.
+	// Each may have added rows that the table lacked, whatever receipt it had before.
 	Since PointID `json:",omitzero"`
 	// IDs is that of the last import, if it left the table with no other rows. If a rescue loses it, an import of those ids mends the table.
 	IDs uint64 `json:",omitzero"`
@@ -145,6 +149,13 @@ func (c *Catalog) TableState(table row.Table) TableState {
 		return Whole
 	}
 	return Plain
+}
+
+// MayAwaitFirstLoad reports whether hosts serve a table although no first load is known to have filled it. Only its rows can tell then.
+// A receipt does not: the upgrade, a completion and a rollback each give one to a table that may be empty.
+func (c *Catalog) MayAwaitFirstLoad(table row.Table) bool {
+	receipt, recorded := c.Receipts.Tables[table]
+	return !recorded || receipt.Served && (receipt.First == 0 || !receipt.Issued)
 }
 
 // Serving reports whether hosts may answer from a table, and the point that they must have reached first, if any.

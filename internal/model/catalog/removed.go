@@ -2,9 +2,6 @@ package catalog
 
 import "slices"
 
-// maxRemoved is how many removed relays a catalog names in each region.
-const maxRemoved = 1024
-
 // IsRemoved reports whether a relay was once in a region's lists, and has left them.
 // Certificates cannot be revoked, so this is what shuts out whoever has its disk.
 //
@@ -21,18 +18,19 @@ func (c *Catalog) noteRemoved(parents []*Catalog) {
 		present, _ := c.Membership(region)
 		listed := present.Everyone()
 		var removed []string
+		isNoted := map[string]bool{}
 		for _, parent := range parents {
 			if earlier, recorded := parent.Membership(region); recorded {
 				for _, name := range slices.Concat(parent.Removed[region], earlier.Everyone().Names()) {
-					if !listed.Has(name) && !slices.Contains(removed, name) {
-						removed = append(removed, name)
+					if !listed.Has(name) && !isNoted[name] {
+						removed, isNoted[name] = append(removed, name), true
 					}
 				}
 			}
 		}
 		if len(removed) > 0 {
 			c.Removed = copyOf(c.Removed)
-			c.Removed[region] = removed[max(0, len(removed)-maxRemoved):]
+			c.Removed[region] = removed
 		}
 	}
 }

@@ -4,22 +4,38 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"compress/zlib"
 	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
 // mostUnpackedOptions is far above what the 256 bytes of a mirror's options unpack to.
 const mostUnpackedOptions = 1 << 16
 
+// forgottenOptions stand for several sets that scored in different ways. They are packed like a mirror's, so that any reader can open them.
+var forgottenOptions = func() []byte {
+	var packed bytes.Buffer
+	w := zlib.NewWriter(&packed)
+	_, _ = io.WriteString(w, `{"`+forgottenKey+`":true}`) // a buffer never fails
+	_ = w.Close()
+	return packed.Bytes()
+}()
+
+const forgottenKey = "options_forgotten"
+
 // OtherScoring names an option in which two receipts of PyTorch mirrors differ, or returns "" if there is none.
 // As in the Python client's check_unchanged, only those that both have count, and the number of rows may differ.
 func OtherScoring(present, next []byte) string {
 	ours, theirs := unpackOptions(present), unpackOptions(next)
+	if len(ours) > 0 && ours[forgottenKey] == nil && theirs[forgottenKey] != nil {
+		return "options that have changed too often since to be remembered"
+	}
 	for _, name := range slices.Sorted(maps.Keys(ours)) {
 		if other, both := theirs[name]; both && differs(name, ours[name], other) {
 			return fmt.Sprintf("%s=%s in place of %s", name, other, ours[name])
@@ -28,9 +44,10 @@ func OtherScoring(present, next []byte) string {
 	return ""
 }
 
-// OtherScoringAt is OtherScoring for a rollback to a moment.
+// OtherScoringAt is OtherScoring for a rollback to a moment. After an import with no options, rankers still run with the last ones.
 func (r Receipt) OtherScoringAt(moment time.Time) string {
-	return OtherScoring(r.DecodedOptions(), Receipt{Options: r.optionsAt(moment)}.DecodedOptions())
+	inUse := Receipt{Options: cmp.Or(r.Options, lastOptions(strings.Fields(string(r.Former))))}
+	return OtherScoring(inUse.DecodedOptions(), Receipt{Options: r.optionsAt(moment)}.DecodedOptions())
 }
 
 func differs(option string, ours, theirs json.RawMessage) bool {

@@ -25,3 +25,12 @@ func (c *Catalog) Summed() *Summed { return &Summed{c, xxh3.Hash(c.Encode())} }
 
 // Damaged reports whether the catalog has changed in memory since. A nil *Summed has not.
 func (s *Summed) Damaged() bool { return s != nil && s.Catalog.Summed().Sum != s.Sum }
+
+// Encode is Catalog.Encode, and fails with ErrDamaged rather than pass on a flipped bit.
+func (s *Summed) Encode() ([]byte, error) {
+	encoded := s.Catalog.Encode()
+	if xxh3.Hash(encoded) != s.Sum {
+		return nil, ErrDamaged
+	}
+	return encoded, nil
+}

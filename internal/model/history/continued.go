@@ -9,7 +9,7 @@ const (
 	// leaderBits are the shared part. The lowest bit is not among them, since it says whether a term follows a restart.
 	leaderBits = 1<<24 - 2
 	// spareTerms may begin in as many hours. Beyond those a term is continued once an hour, so a history still lasts for two months.
-	spareTerms = MaxTerms / 4
+	spareTerms = MaxTerms / 2
 )
 
 // Continuation makes a random number into the id of a term that continues this one.

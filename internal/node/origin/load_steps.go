@@ -3,6 +3,7 @@ package origin
 // Every new catalog goes to every host. So the beginnings and ends of loads wait in one queue, and all that wait together make at most one.
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -34,6 +35,10 @@ type loadStep struct {
 	tables      []string
 	withoutRows map[string]bool
 	details     map[string]*freshetv1.LoadedTable
+	// empty has those tables of a beginning that may await their first load, and have no rows.
+	empty map[string]bool
+	// abandoned is from findAbandoned.
+	abandoned []row.Table
 
 	// done is closed once revision and err are set.
 	done     chan struct{}
@@ -112,7 +117,7 @@ func (s *releaseService) takeTurn(ctx context.Context, steps []*loadStep) (revis
 		return 0, errNoCatalog
 	}
 	// A beginning takes a point too. Its versions date the opening in each group's log.
-	point, err := s.takePoint(ctx)
+	point, err := s.takeVersions(ctx, slices.ContainsFunc(steps, func(step *loadStep) bool { return step.finished }))
 	if err != nil {
 		return 0, err
 	}
@@ -122,14 +127,14 @@ func (s *releaseService) takeTurn(ctx context.Context, steps []*loadStep) (revis
 	}
 	steps = slices.DeleteFunc(slices.Clone(steps), func(step *loadStep) bool {
 		step.load.Overrides = overrides
-		step.err = step.check(known)
+		step.abandoned = step.findAbandoned(known, l)
+		step.err = cmp.Or(step.check(known), step.checkNotStopped(known, l))
 		return step.err != nil
 	})
 	if err := s.fenceOvertakenImports(ctx, known, steps); err != nil {
 		return 0, err
 	}
-	held, err := s.tablesHeldBefore(ctx, known, steps)
-	if err != nil {
+	if err := s.findEmptyTables(ctx, known, steps); err != nil {
 		return 0, err
 	}
 	if trainers := trainerSteps(known, steps, point.Versions[0]); len(trainers) > 0 {
@@ -139,9 +144,7 @@ func (s *releaseService) takeTurn(ctx context.Context, steps []*loadStep) (revis
 	}
 	recorded, err := s.record(ctx, func(known *catalog.Catalog, edit catalog.Edit) error {
 		for _, step := range steps {
-			if step.finished {
-				edit.FinishLoad(step.load, step.endings(known, l), point)
-			} else if err := edit.BeginLoad(step.load, step.tables, func(name string) bool { return !held[known.Tables[name]] && !step.withoutRows[name] }); err != nil {
+			if err := step.apply(known, edit, l, point); err != nil {
 				return err
 			}
 		}
@@ -153,6 +156,34 @@ func (s *releaseService) takeTurn(ctx context.Context, steps []*loadStep) (revis
 	return recorded.Revision, nil
 }
 
+// apply adds the step to an edit. A trainer may leave rows out of only some of its tables, and is then on record as two loads.
+func (step *loadStep) apply(known *catalog.Catalog, edit catalog.Edit, groupZero *ledger.Ledger, point catalog.Point) error {
+	edit.Abandon(step.abandoned)
+	for _, leavesRowsOut := range []bool{false, true} {
+		load := step.load
+		load.LeavesRowsOut = leavesRowsOut
+		tables := slices.DeleteFunc(slices.Clone(step.tables), func(name string) bool { return step.leavesRowsOut(known, name) != leavesRowsOut })
+		if step.finished {
+			edit.FinishLoad(load, step.endings(known, groupZero, tables), point)
+		} else if err := edit.BeginLoad(load, tables, step.startsEmpty); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findAbandoned lists the tables in which a beginning that leaves rows out takes the place of a trainer that had yet to publish them all.
+func (step *loadStep) findAbandoned(known *catalog.Catalog, groupZero *ledger.Ledger) (tables []row.Table) {
+	for _, name := range step.tables {
+		table, given := known.Tables[name], step.details[name]
+		if !step.finished && step.leavesRowsOut(known, name) && known.AwaitsTrainersRows(table) &&
+			groupZero.WouldReplaceTrainer(table, int(given.GetPart()), int(given.GetParts()), xxh3.HashString(step.writer)) {
+			tables = append(tables, table)
+		}
+	}
+	return tables
+}
+
 // check refuses a beginning that cannot make a table whole, and the end of an import whose rows an override may have lost.
 func (step *loadStep) check(known *catalog.Catalog) error {
 	if step.finished {
@@ -162,6 +193,9 @@ func (step *loadStep) check(known *catalog.Catalog) error {
 		return nil
 	}
 	if err := known.CheckFillable(step.tables); err != nil {
+		return refusal("nothing was changed: %v", err)
+	}
+	if err := known.CheckRoomFor(step.claim(known)); err != nil {
 		return refusal("nothing was changed: %v", err)
 	}
 	for _, name := range step.tables {
@@ -176,10 +210,25 @@ func (step *loadStep) check(known *catalog.Catalog) error {
 	return nil
 }
 
+// checkNotStopped refuses a beginning whose rows a rollback would refuse. The load would change no row, and leave its tables open.
+func (step *loadStep) checkNotStopped(known *catalog.Catalog, groupZero *ledger.Ledger) error {
+	for _, name := range step.tables {
+		if err := groupZero.CheckWritersMayBegin(known.Tables[name]); err != nil && !step.finished {
+			return asStatus(err)
+		}
+	}
+	return nil
+}
+
 // leavesRowsOut reports whether the step is a trainer's that does not publish the rows which a table lacks, and so makes up for no other load.
 // A trainer names its towers too as being without rows, so that hosts answer from them at once, but it always publishes those.
 func (step *loadStep) leavesRowsOut(known *catalog.Catalog, name string) bool {
 	return step.load.Kind == catalog.Trainer && step.withoutRows[name] && !known.Tables[name].Dense()
+}
+
+// startsEmpty reports whether the step begins a table's first load.
+func (step *loadStep) startsEmpty(name string) bool {
+	return step.empty[name] && !step.withoutRows[name]
 }
 
 // claim returns a beginning step's load, with its tables. No import may go on over a trainer's rows, however few it publishes at first.
@@ -211,21 +260,24 @@ func (s *releaseService) fenceOvertakenImports(ctx context.Context, known *catal
 	return nil
 }
 
-// tablesHeldBefore returns the tables that have rows, if some step opens one that has no receipt.
-func (s *releaseService) tablesHeldBefore(ctx context.Context, known *catalog.Catalog, steps []*loadStep) (map[row.Table]bool, error) {
-	isPlain := func(name string) bool { return known.TableState(known.Tables[name]) == catalog.Plain }
-	if !slices.ContainsFunc(steps, func(step *loadStep) bool { return !step.finished && slices.ContainsFunc(step.tables, isPlain) }) {
-		return nil, nil
+// findEmptyTables sets the empty tables of each step. It asks the other nodes only if some table may await its first load.
+func (s *releaseService) findEmptyTables(ctx context.Context, known *catalog.Catalog, steps []*loadStep) (err error) {
+	var held map[row.Table]bool
+	for _, step := range steps {
+		step.empty = map[string]bool{}
+		for _, name := range step.tables {
+			if step.finished || !known.MayAwaitFirstLoad(known.Tables[name]) {
+				continue
+			}
+			if held == nil {
+				if held, err = s.origin.tablesHeld(ctx, s.others); err != nil {
+					return err
+				}
+			}
+			step.empty[name] = !held[known.Tables[name]]
+		}
 	}
-	poll, complete := s.origin.poll(ctx, s.others, true)
-	if len(complete) < s.origin.shape.Partitions { // hosts would refuse a table that was taken for empty
-		return nil, grpcstatus.Error(codes.Unavailable, "some group has yet to say which tables have rows: see `freshet status`")
-	}
-	held := map[row.Table]bool{}
-	for _, table := range poll.Held {
-		held[table] = true
-	}
-	return held, nil
+	return nil
 }
 
 // trainerSteps returns what group 0 must log of some steps, before the catalog changes.
@@ -250,7 +302,7 @@ func trainerSteps(known *catalog.Catalog, steps []*loadStep, now row.Version) (a
 			}
 			switch {
 			case step.finished, begun[table], known.IsRunning(step.load, table):
-			case known.TableState(table) == catalog.Whole:
+			case known.TableState(table) == catalog.Whole && !step.startsEmpty(name):
 				next.Forget = ledger.ForgetUnfinished
 			default:
 				next.Forget = ledger.ForgetAll
@@ -262,10 +314,10 @@ func trainerSteps(known *catalog.Catalog, steps []*loadStep, now row.Version) (a
 	return all
 }
 
-// endings says what a finished step has made of its tables. It leaves out those that still wait for other trainers.
-func (step *loadStep) endings(known *catalog.Catalog, groupZero *ledger.Ledger) map[string]catalog.Ending {
+// endings says what a finished step has made of some of its tables. It leaves out those that still wait for other trainers.
+func (step *loadStep) endings(known *catalog.Catalog, groupZero *ledger.Ledger, tables []string) map[string]catalog.Ending {
 	endings := map[string]catalog.Ending{}
-	for _, name := range step.tables {
+	for _, name := range tables {
 		given, table := step.details[name], known.Tables[name]
 		ending := catalog.Ending{Outcome: catalog.Outcome(given.GetOutcome()), Options: given.GetOptions()}
 		ending.FillsNothing = step.load.Kind == catalog.Import && step.withoutRows[name]

@@ -41,8 +41,11 @@ func (o *origin) keepCatalogSigned(ctx context.Context) {
 }
 
 func (o *origin) describeLost(response *report.CatalogResponse) {
+	room := catalog.MaxBytes // for at least one, beside the recorded catalog. The others follow once that has been absorbed.
 	for _, lost := range o.replica.LostCatalogs() {
-		response.Lost = append(response.Lost, lost.Encode())
+		if encoded := lost.Encode(); len(encoded) <= room {
+			response.Lost, room = append(response.Lost, encoded), room-len(encoded)
+		}
 	}
 	for _, l := range o.ledgers {
 		response.Behind = response.Behind || len(l.Refusals().Ahead(clock.Now())) > 0

@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/status/report"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
 )
 
 // ownCatalogs is what a node knows to be recorded, and what its file would have recorded. Both seldom change,
@@ -20,12 +24,12 @@ type ownCatalogs struct {
 }
 
 func (o *origin) ownCatalogs() *ownCatalogs {
-	cluster, recorded := o.watcher.Current(), o.replica.Catalog()
+	cluster, recorded := o.watcher.Current(), o.replica.SummedCatalog()
 	own := o.catalogs.Load()
-	if own != nil && own.config == cluster && own.recorded.Catalog == recorded {
+	if own != nil && own.config == cluster && own.recorded.Catalog == recorded.Catalog {
 		return own
 	}
-	own = &ownCatalogs{cluster, recorded.Summed(), cluster.Catalog().Summed(), cluster.Disagreement(recorded)}
+	own = &ownCatalogs{cluster, recorded, cluster.Catalog().Summed(), cluster.Disagreement(recorded.Catalog)}
 	o.catalogs.Store(own)
 	return own
 }
@@ -35,15 +39,17 @@ func (own *ownCatalogs) request() *report.CatalogRequest {
 }
 
 // describe puts into a response those of the two that its caller does not have.
-func (own *ownCatalogs) describe(request *report.CatalogRequest, response *report.CatalogResponse) {
+func (own *ownCatalogs) describe(request *report.CatalogRequest, response *report.CatalogResponse) error {
+	var recordedErr, fileErr error
 	response.SameRecorded = request.RecordedHash == own.recorded.Sum
 	if !response.SameRecorded {
-		response.Recorded = own.recorded.Catalog.Encode()
+		response.Recorded, recordedErr = own.recorded.Encode()
 	}
 	response.SameFile = request.FileHash == own.file.Sum
 	if !response.SameFile {
-		response.File = own.file.Catalog.Encode()
+		response.File, fileErr = own.file.Encode()
 	}
+	return errors.Join(recordedErr, fileErr)
 }
 
 // read returns the catalogs of the node that has answered own.request().
@@ -57,6 +63,16 @@ func (own *ownCatalogs) read(answer *report.CatalogResponse) (recorded, file *ca
 		file = own.file.Catalog
 	}
 	return recorded, file, errors.Join(recordedErr, fileErr)
+}
+
+// catalogEntry returns the entry that proposes a catalog, unless a bit has flipped in one from which that may have been made.
+// The flip would get a good checksum in every log. The check comes last, since a catalog shares memory with its parent.
+func (o *origin) catalogEntry(proposed *catalog.Catalog) ([]byte, error) {
+	entry := ledger.CatalogEntry(proposed)
+	if o.replica.CatalogDamaged() || o.ledgers[0].Catalog() != o.replica.Catalog() && o.ledgers[0].CatalogDamaged() {
+		return nil, status.Error(codes.Unavailable, catalog.ErrDamaged.Error())
+	}
+	return entry, nil
 }
 
 // awaitCatalogDamage returns an error, which stops the node, once a bit has flipped in its catalog or in a group's.

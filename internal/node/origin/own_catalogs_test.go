@@ -15,8 +15,7 @@ func TestAPollCarriesOnlyTheCatalogsThatDiffer(t *testing.T) {
 	asker := &ownCatalogs{recorded: withBound(time.Minute), file: withBound(time.Hour)}
 	other := &ownCatalogs{recorded: withBound(time.Minute), file: withBound(time.Second)}
 	answer := &report.CatalogResponse{}
-	other.describe(asker.request(), answer)
-	if len(answer.Recorded) > 0 {
+	if err := other.describe(asker.request(), answer); err != nil || len(answer.Recorded) > 0 {
 		t.Error("a catalog was sent to a node that has it")
 	}
 	recorded, file, err := asker.read(answer)

@@ -21,7 +21,7 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 )
 
-const maxRecordedName, maxOptions = 1024, 256
+const maxRecordedName = 1024
 
 // RecordLoad is part of the ReleaseService.
 func (s *releaseService) RecordLoad(ctx context.Context, request *freshetv1.RecordLoadRequest) (*freshetv1.RecordLoadResponse, error) {
@@ -61,8 +61,8 @@ func parseLoadStep(request *freshetv1.RecordLoadRequest) (*loadStep, error) {
 		switch {
 		case given.GetParts() > ledger.MaxParts || given.GetPart() >= max(given.GetParts(), 1):
 			return nil, fmt.Errorf("details: table %s has no part %d of %d: count from 0, and give at most %d parts", table, given.Part, given.Parts, ledger.MaxParts)
-		case len(given.GetOptions()) > maxOptions:
-			return nil, fmt.Errorf("details: table %s has %d bytes of options: give at most %d", table, len(given.Options), maxOptions)
+		case len(given.GetOptions()) > catalog.MaxOptions:
+			return nil, fmt.Errorf("details: table %s has %d bytes of options: give at most %d", table, len(given.Options), catalog.MaxOptions)
 		case given.GetOutcome() < 0 || given.GetOutcome() > freshetv1.LoadedTable_OUTCOME_PARTIAL:
 			return nil, fmt.Errorf("details: table %s has an unknown outcome", table)
 		}
@@ -71,14 +71,19 @@ func parseLoadStep(request *freshetv1.RecordLoadRequest) (*loadStep, error) {
 	return step, nil
 }
 
-// takePoint returns one that follows all that any group has acknowledged.
+// takePoint returns one that follows all that any group has acknowledged, and that a salvage can prove.
 func (s *releaseService) takePoint(ctx context.Context) (catalog.Point, error) {
+	return s.takeVersions(ctx, true)
+}
+
+// takeVersions has each group issue one. A history has room for only so many terms, so a load's beginning, which no receipt names, begins none.
+func (s *releaseService) takeVersions(ctx context.Context, beginsTerms bool) (catalog.Point, error) {
 	versions, terms := make([]row.Version, s.origin.shape.Groups), make([]uint64, s.origin.shape.Groups)
 	tags, ownTerms := make([]uint32, len(versions)), make([]bool, len(versions))
 	calls, ctx := errgroup.WithContext(ctx)
 	for number := range versions {
 		calls.Go(func() error {
-			moment, err := s.origin.takeMoment(ctx, number)
+			moment, err := s.origin.takeMoment(ctx, number, beginsTerms)
 			versions[number], terms[number], tags[number], ownTerms[number] = moment.Version, moment.Term, moment.Tag, moment.OwnTerm
 			return err
 		})
@@ -89,8 +94,8 @@ func (s *releaseService) takePoint(ctx context.Context) (catalog.Point, error) {
 	return point, asStatus(err)
 }
 
-func (o *origin) takeMoment(ctx context.Context, number int) (catalog.Moment, error) {
-	before, err := leader.AskReleases(ctx, o.leaders, number, freshetv1.ReleaseServiceClient.FindTerm, &freshetv1.FindTermRequest{Group: uint32(number), BeginTerm: true})
+func (o *origin) takeMoment(ctx context.Context, number int, beginsTerm bool) (catalog.Moment, error) {
+	before, err := leader.AskReleases(ctx, o.leaders, number, freshetv1.ReleaseServiceClient.FindTerm, &freshetv1.FindTermRequest{Group: uint32(number), BeginTerm: beginsTerm})
 	if err != nil {
 		return catalog.Moment{}, err
 	}
@@ -190,22 +195,4 @@ func (s *releaseService) forgetTable(ctx context.Context, name string) error {
 		return nil
 	})
 	return err
-}
-
-// receiptTrouble tells of live tables that hosts will refuse until an operator acts. A load that may be running is no trouble.
-func (o *origin) receiptTrouble() error {
-	known := o.replica.Catalog()
-	if _, leads := (*o.terms.Load())[0]; !leads || known == nil || len(known.Receipts.Loads) == 0 {
-		return nil
-	}
-	mayBeRunning := func(load catalog.Load) bool { return load.Kind != catalog.Lost && load.Kind != catalog.HalfLoaded }
-	for _, name := range known.Names() {
-		if _, served := known.Serving(name); served || !known.IsLive(catalog.ReleaseOf(name)) {
-			continue
-		}
-		if loads := known.LoadsOf(known.Tables[name]); len(loads) > 0 && !slices.ContainsFunc(loads, mayBeRunning) {
-			return fmt.Errorf("hosts refuse table %s, since %s", name, loads[0].Reason(catalog.ReleaseOf(name)))
-		}
-	}
-	return nil
 }

@@ -6,6 +6,7 @@ package origin
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
@@ -40,8 +41,9 @@ func (o *origin) lacksReceipts(number int) bool {
 
 // judgeReceipts holds every table's receipt against a closed group's log and salvages. Unless forced, it fails rather
 // than have hosts refuse a table that rankers read, or one whose rows nobody has tried to salvage.
-func (o *origin) judgeReceipts(number int, force bool) (*freshetv1.RecordRescueRequest, error) {
+func (o *origin) judgeReceipts(ctx context.Context, others *siblings, number int, force bool) (*freshetv1.RecordRescueRequest, error) {
 	known, file := o.replica.Catalog(), o.watcher.Current()
+	tablesHeld := sync.OnceValues(func() (map[row.Table]bool, error) { return o.tablesHeld(ctx, others) })
 	rescue := &freshetv1.RecordRescueRequest{Group: uint32(number)}
 	for _, name := range known.Names() {
 		table, release := known.Tables[name], catalog.ReleaseOf(name)
@@ -53,6 +55,16 @@ func (o *origin) judgeReceipts(number int, force bool) (*freshetv1.RecordRescueR
 			return proof
 		}
 		needed, last := prove(known.ReceiptOf(table).Needed), prove(known.ReceiptOf(table).Last)
+		if known.StateOfTable(name) == catalog.Complete && o.restsOnRows(known, number, table) {
+			held, err := tablesHeld()
+			if err != nil {
+				return nil, err
+			}
+			isWholeByUpgrade := known.ReceiptOf(table).Last == 0 && known.TableState(table) == catalog.Whole
+			if !held[table] || isWholeByUpgrade && slices.Contains(o.ledgers[0].OlderUnfinished(), table) {
+				needed = ledger.Unsalvaged
+			}
+		}
 		if needed >= ledger.BySalvage && last >= ledger.BySalvage {
 			continue
 		}
@@ -75,9 +87,17 @@ func (o *origin) judgeReceipts(number int, force bool) (*freshetv1.RecordRescueR
 	return rescue, nil
 }
 
+// restsOnRows reports whether only the origin's rows can show that a group's backup is from after a table was first filled.
+// That holds for a table with no first load on record, as after an upgrade, unless the log has its last load or a salvage has been imported.
+func (o *origin) restsOnRows(known *catalog.Catalog, number int, table row.Table) bool {
+	l, receipt := o.ledgers[number], known.ReceiptOf(table)
+	hasLastLoad := receipt.Last != 0 && l.Prove(table, known.Point(receipt.Last)) == ledger.ByLog
+	return receipt.Issued && known.MayAwaitFirstLoad(table) && !hasLastLoad && !l.HasSalvageOf(table)
+}
+
 // settleReceipts has group 0 record what judgeReceipts has found.
-func (o *origin) settleReceipts(ctx context.Context, number int, force bool) error {
-	rescue, err := o.judgeReceipts(number, force)
+func (o *origin) settleReceipts(ctx context.Context, others *siblings, number int, force bool) error {
+	rescue, err := o.judgeReceipts(ctx, others, number, force)
 	if err != nil {
 		return err
 	}
@@ -85,7 +105,7 @@ func (o *origin) settleReceipts(ctx context.Context, number int, force bool) err
 	if len(rescue.Broken)+len(rescue.Unservable)+len(rescue.Salvaged) == 0 && (known == nil || len(known.Receipts.Loads) == 0) {
 		return nil
 	}
-	now, err := o.takeMoment(ctx, number)
+	now, err := o.takeMoment(ctx, number, true)
 	if err == nil {
 		rescue.Version, rescue.Term, rescue.Tag, rescue.OwnTerm = uint64(now.Version), now.Term, now.Tag, now.OwnTerm
 		_, err = leader.AskReleases(ctx, o.leaders, 0, freshetv1.ReleaseServiceClient.RecordRescue, rescue)

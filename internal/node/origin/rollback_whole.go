@@ -120,7 +120,7 @@ func (s *rollbackService) openForRestoring(ctx context.Context, r ledger.Rollbac
 	if err := s.forgetUndoneRuns(ctx, known, tables, r.To); err != nil {
 		return err
 	}
-	if _, err := s.origin.releases.takePoint(ctx); err != nil { // its versions date the opening in each group's log
+	if _, err := s.origin.releases.takeVersions(ctx, false); err != nil { // they date the opening in each group's log
 		return err
 	}
 	_, err := s.origin.releases.record(ctx, func(_ *catalog.Catalog, edit catalog.Edit) error {
