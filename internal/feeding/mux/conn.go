@@ -12,6 +12,7 @@
 package mux
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -74,6 +75,8 @@ type Conn struct {
 	bulk, replay bool
 	// joined is the parts that have come of a message. Only Receive uses it.
 	joined []byte
+	// catalogParts is the same for a catalog.
+	catalogParts []byte
 
 	// Only Next uses these.
 	// served is that of the class that had the last turn, as of that turn's start.
@@ -82,6 +85,8 @@ type Conn struct {
 	promisedAge time.Duration
 	// tablesInTurn is about how many tables the rows of a turn have lately been of. It sizes turns too.
 	tablesInTurn int
+	// heldBack waits for the parts of its catalog.
+	heldBack heldFrame
 	// frameEnded is for EndFrame.
 	frameEnded bool
 	// restUntil is for RestUntil. No rest begins before restlessUntil.
@@ -177,7 +182,7 @@ func (c *Conn) Receive(now time.Duration, encoded []byte) error {
 	if !c.mayHaveSent(now, frame.Echo) || !c.mayHaveSent(now, frame.Backing.GetPing()) {
 		return fmt.Errorf("malformed frame from %s: it echoes a ping that was never sent", c.options.Name)
 	}
-	if err := c.joinPart(&frame); err != nil {
+	if err := cmp.Or(c.joinPart(&frame), c.joinCatalog(&frame)); err != nil {
 		return fmt.Errorf("malformed frame from %s: %w", c.options.Name, err)
 	}
 	c.heard.Store(int64(now))

@@ -27,13 +27,17 @@ const (
 	usualParts = 8
 )
 
+func partBytes(bytesPerSecond float64) int {
+	return int(min(max(bytesPerSecond*partTime.Seconds(), leastPart), MaxFrame/2))
+}
+
 // takeOutbox moves a frame's worth of the outbox to it, and returns its size. The lock is held.
 func (c *Conn) takeOutbox(turn Turn, frame *wire.Frame) (size int) {
 	if math.IsInf(turn.BytesPerSecond, 1) && len(c.uncut) == 0 {
 		c.outbox = takePosted(c.outbox, frame, &size, turn.Pace.Bytes)
 		return size
 	}
-	part := int(min(max(turn.BytesPerSecond*partTime.Seconds(), leastPart), MaxFrame/2))
+	part := partBytes(turn.BytesPerSecond)
 	if len(c.uncut) == 0 && len(c.outbox) > 0 && proto.Size(c.outbox[0]) > part {
 		c.uncut, _ = proto.Marshal(&wire.Frame{Messages: c.outbox[:1]}) // as in Next
 		c.uncutSession, c.uncutOfReceiver = c.outbox[0].Session, isReceivers(c.outbox[0])

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 )
 
 // A change of relays records four catalogs, and each crosses every connection between sites ahead of the rows.
@@ -38,7 +38,7 @@ func (p *Peer) inflateCatalog(frame *wire.Frame) error {
 	}
 	if len(frame.CatalogChange) > 0 {
 		reader := flate.NewReaderDict(bytes.NewReader(frame.CatalogChange), p.catalogs.received)
-		whole, err := io.ReadAll(io.LimitReader(reader, mux.MaxFrame))
+		whole, err := io.ReadAll(io.LimitReader(reader, catalog.MaxBytes))
 		if err != nil {
 			return fmt.Errorf("bad catalog from %s: %w", p.Remote.Name, err)
 		}

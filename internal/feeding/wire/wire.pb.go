@@ -120,6 +120,8 @@ type Frame struct {
 	CatalogChange []byte `protobuf:"bytes,241,opt,name=catalog_change,json=catalogChange,proto3" json:"catalog_change,omitempty"`
 	// A catalog that the receiver's does not include, on its way back to the origin.
 	ReturnedCatalog *SignedCatalog `protobuf:"bytes,32,opt,name=returned_catalog,json=returnedCatalog,proto3" json:"returned_catalog,omitempty"`
+	// Leading bytes of the next `catalog`, `catalog_change` or `returned_catalog`, in a frame of their own; see mux/catalog_parts.go.
+	CatalogPart []byte `protobuf:"bytes,33,opt,name=catalog_part,json=catalogPart,proto3" json:"catalog_part,omitempty"`
 	// Replaces the last one. A node that sends it also sets `echo` with every ping.
 	Health *Health `protobuf:"bytes,120,opt,name=health,proto3" json:"health,omitempty"`
 	// Set with a ping, inside a site: rows have long been waiting for this connection.
@@ -265,6 +267,13 @@ func (x *Frame) GetCatalogChange() []byte {
 func (x *Frame) GetReturnedCatalog() *SignedCatalog {
 	if x != nil {
 		return x.ReturnedCatalog
+	}
+	return nil
+}
+
+func (x *Frame) GetCatalogPart() []byte {
+	if x != nil {
+		return x.CatalogPart
 	}
 	return nil
 }
@@ -4279,7 +4288,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\ffreshet.wire\"\xee\a\n" +
+	"wire.proto\x12\ffreshet.wire\"\x91\b\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x04R\x04ping\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x04R\x04echo\x12 \n" +
@@ -4292,7 +4301,8 @@ const file_wire_proto_rawDesc = "" +
 	"\acatalog\x18\x1e \x01(\fR\acatalog\x12+\n" +
 	"\x11catalog_signature\x18\x1f \x01(\fR\x10catalogSignature\x12&\n" +
 	"\x0ecatalog_change\x18\xf1\x01 \x01(\fR\rcatalogChange\x12F\n" +
-	"\x10returned_catalog\x18  \x01(\v2\x1b.freshet.wire.SignedCatalogR\x0freturnedCatalog\x12,\n" +
+	"\x10returned_catalog\x18  \x01(\v2\x1b.freshet.wire.SignedCatalogR\x0freturnedCatalog\x12!\n" +
+	"\fcatalog_part\x18! \x01(\fR\vcatalogPart\x12,\n" +
 	"\x06health\x18x \x01(\v2\x14.freshet.wire.HealthR\x06health\x12\x1e\n" +
 	"\n" +
 	"backlogged\x18y \x01(\bR\n" +
