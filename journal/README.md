@@ -16,6 +16,9 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Origin nodes agree on the time](agreed-time.md)
 - [Releases](releases.md)
 - [A table is whole only on a receipt](receipts.md)
+- [An empty table's receipt proves nothing](what-is-not-proved-whole.md)
+- [What is remembered, for how long, and what happens beyond that](bounds-of-memory.md)
+- [The catalog never outgrows what carries it](the-catalogs-size.md)
 - [A switch never rests on an old word](switches.md)
 - [Proving a release again after an override](proving-releases-after-an-override.md)
 - [What the fixes cost on the hot paths](what-correctness-costs.md)

@@ -522,6 +522,15 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1207: [A repeat got another version than its original](1207-repeat-gets-another-version.md)
 - 1208: [A slow request that created a row was refused every time](1208-slow-request-with-a-new-id.md)
 - 1209: [After many refusals, unchanged rows got new versions](1209-refusals-renew-unchanged-rows.md)
+- 1215: [The upgrade called empty tables whole, so hosts served part of their first load](1215-upgrade-calls-empty-tables-whole.md)
+- 1216: [After an upgrade, `reopen` passed a backup that lacked a table](1216-reopen-passes-a-backup-that-lacks-a-table.md)
+- 1217: [A region that returned 33 loads after a restore fell back to the old release](1217-late-region-falls-back.md)
+- 1218: [A first import that was once tried during a rollback was served in part](1218-first-load-tried-during-a-rollback.md)
+- 1220: [The receipts of a few large releases outgrew a frame](1220-receipts-outgrow-a-frame.md)
+- 1221: [A later load made hosts refuse a table that they served](1221-later-load-unserves-a-table.md)
+- 1222: [Three ways in which the catalog recorded what was not so](1222-three-ways-to-a-false-record.md)
+- 1230: [A backup that was 33 loads old left every table open](1230-old-backup-leaves-tables-open.md)
+- 1231: [An import that a rollback shut out left its tables open, and a killed one raised no warning](1231-refused-import-leaves-tables-open.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
