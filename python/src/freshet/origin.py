@@ -10,7 +10,7 @@ import numpy as np
 
 from freshet.answers import listing_intact, read_intact
 from freshet.arrays import Ids, split
-from freshet.errors import FreshetError, explain, transient
+from freshet.errors import FreshetError, RolledBackError, explain, transient
 from freshet.leaders import Leaders
 from freshet.node import Node
 from freshet.shelter import sheltered
@@ -110,6 +110,8 @@ class OriginReader:
             except ValueError:
                 pass  # Its connection has just been closed.
             except grpc.RpcError as error:
+                if (error.details() or "").startswith("a rollback has stopped this writer"):
+                    raise RolledBackError(error.details()) from None
                 if not transient(error):
                     raise FreshetError(f"the origin refused: {explain(error)}") from None
             time.sleep(_PAUSE)
