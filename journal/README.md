@@ -185,6 +185,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Finding the rows that a training step moved](mirroring-a-model.md)
 - [An edit between two updates raises](undeclared-edits.md)
 - [A trainer that restarts without its checkpoint](restarts-without-a-checkpoint.md)
+- [Changing rows that exist takes proof of descent](proof-of-descent.md)
 - [What freshness is worth to a small recommender](an-online-recommender.md)
 - [Rounding real gradients](rounding-real-gradients.md)
 

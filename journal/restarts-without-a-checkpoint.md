@@ -1,5 +1,7 @@
 # A trainer that restarts without its checkpoint
 
+These rules were replaced by [proof of descent](proof-of-descent.md). Their code is in `4783cbfe`.
+
 **The problem.** A model that tested the manual restarted a trainer with new random weights. `attach` published them over the live model, whose cosine with the old rows fell below 0.1, and status said that all was well.
 A restart from an older checkpoint differs from the origin in most rows too, and must go on working.
 

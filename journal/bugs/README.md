@@ -465,7 +465,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 741: [A relay that one resumed group has fed witnesses for another](741-fed-relay-witnesses-for-another-group.md)
 - 742: [A rollback to a time of wrong clocks went to the minute before](742-wrong-clock-falls-back-to-a-minute.md)
 - 750: [A node passes `/readyz` while a clock's jump makes it refuse](750-ready-while-a-jump-refuses.md)
-- 760: [A trainer with the wrong weights replaced the live model](760-wrong-weights-replace-the-model.md) (fixed in part)
+- 760: [A trainer with the wrong weights replaced the live model](760-wrong-weights-replace-the-model.md)
 - 761: [Noise on rows that no step had trained was published](761-noise-on-untrained-rows.md)
 - 765: [An override could begin an era past the last](765-override-past-the-last-era.md)
 - 766: [A salvage can prove a receipt by a fork that the log never saw](766-fork-that-the-log-never-saw.md) (fixed in part)
@@ -531,6 +531,10 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1222: [Three ways in which the catalog recorded what was not so](1222-three-ways-to-a-false-record.md)
 - 1230: [A backup that was 33 loads old left every table open](1230-old-backup-leaves-tables-open.md)
 - 1231: [An import that a rollback shut out left its tables open, and a killed one raised no warning](1231-refused-import-leaves-tables-open.md)
+- 1241: [A restart without a checkpoint, or with another run's, replaced the live model](1241-restart-replaces-the-live-model.md)
+- 1242: [After a rescue, `attach` refused the live checkpoint and accepted untrained weights](1242-seed-accepted-after-a-rescue.md)
+- 1255: [The live run's own checkpoint was refused](1255-own-checkpoint-refused.md)
+- 1421: [A restart without a checkpoint replaced the live model, if no trained row was in the sample](1421-trained-rows-outside-the-sample.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

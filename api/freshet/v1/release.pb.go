@@ -134,7 +134,7 @@ func (x Receipt_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_State.Descriptor instead.
 func (Receipt_State) EnumDescriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{7, 0}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type CreateReleaseRequest struct {
@@ -447,12 +447,10 @@ type LoadedTable struct {
 	Options []byte `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
 	// For an import that has finished.
 	Outcome LoadedTable_Outcome `protobuf:"varint,4,opt,name=outcome,proto3,enum=freshet.v1.LoadedTable_Outcome" json:"outcome,omitempty"`
-	// For a trainer: a hash of the size and the weights that this part had before any training. Zero leaves the recorded one as it is.
-	FirstWeights uint64 `protobuf:"fixed64,5,opt,name=first_weights,json=firstWeights,proto3" json:"first_weights,omitempty"`
-	// For a trainer: the training run of its weights, to be added to Receipt.runs. Zero adds none.
+	// For a trainer's beginning: it becomes Receipt.run, if the table has none.
 	Run uint64 `protobuf:"fixed64,6,opt,name=run,proto3" json:"run,omitempty"`
-	// For a trainer: its weights replace another run's, so the recorded runs are forgotten first.
-	ReplacesRuns  bool `protobuf:"varint,7,opt,name=replaces_runs,json=replacesRuns,proto3" json:"replaces_runs,omitempty"`
+	// It does so in any case, since the trainer's weights replace another run's.
+	ReplacesRun   bool `protobuf:"varint,7,opt,name=replaces_run,json=replacesRun,proto3" json:"replaces_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,13 +513,6 @@ func (x *LoadedTable) GetOutcome() LoadedTable_Outcome {
 	return LoadedTable_OUTCOME_UNSPECIFIED
 }
 
-func (x *LoadedTable) GetFirstWeights() uint64 {
-	if x != nil {
-		return x.FirstWeights
-	}
-	return 0
-}
-
 func (x *LoadedTable) GetRun() uint64 {
 	if x != nil {
 		return x.Run
@@ -529,11 +520,147 @@ func (x *LoadedTable) GetRun() uint64 {
 	return 0
 }
 
-func (x *LoadedTable) GetReplacesRuns() bool {
+func (x *LoadedTable) GetReplacesRun() bool {
 	if x != nil {
-		return x.ReplacesRuns
+		return x.ReplacesRun
 	}
 	return false
+}
+
+type RecordProofsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By full name. A table that has no run records nothing.
+	Tables        map[string]*Proofs `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordProofsRequest) Reset() {
+	*x = RecordProofsRequest{}
+	mi := &file_freshet_v1_release_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordProofsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordProofsRequest) ProtoMessage() {}
+
+func (x *RecordProofsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_release_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordProofsRequest.ProtoReflect.Descriptor instead.
+func (*RecordProofsRequest) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RecordProofsRequest) GetTables() map[string]*Proofs {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+// Proofs are opaque. A table keeps at least the last 256, and 32 for each part.
+type Proofs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,024.
+	Proofs []uint64 `protobuf:"fixed64,1,rep,packed,name=proofs,proto3" json:"proofs,omitempty"`
+	// Unless this is zero, they are ignored if the table has another run.
+	Run           uint64 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Proofs) Reset() {
+	*x = Proofs{}
+	mi := &file_freshet_v1_release_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Proofs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Proofs) ProtoMessage() {}
+
+func (x *Proofs) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_release_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Proofs.ProtoReflect.Descriptor instead.
+func (*Proofs) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Proofs) GetProofs() []uint64 {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
+}
+
+func (x *Proofs) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+type RecordProofsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordProofsResponse) Reset() {
+	*x = RecordProofsResponse{}
+	mi := &file_freshet_v1_release_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordProofsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordProofsResponse) ProtoMessage() {}
+
+func (x *RecordProofsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_release_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordProofsResponse.ProtoReflect.Descriptor instead.
+func (*RecordProofsResponse) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{6}
 }
 
 type RecordLoadResponse struct {
@@ -546,7 +673,7 @@ type RecordLoadResponse struct {
 
 func (x *RecordLoadResponse) Reset() {
 	*x = RecordLoadResponse{}
-	mi := &file_freshet_v1_release_proto_msgTypes[4]
+	mi := &file_freshet_v1_release_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +685,7 @@ func (x *RecordLoadResponse) String() string {
 func (*RecordLoadResponse) ProtoMessage() {}
 
 func (x *RecordLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[4]
+	mi := &file_freshet_v1_release_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +698,7 @@ func (x *RecordLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordLoadResponse.ProtoReflect.Descriptor instead.
 func (*RecordLoadResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{4}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecordLoadResponse) GetRevision() uint64 {
@@ -588,14 +715,16 @@ type ListReceiptsRequest struct {
 	// Each group knows when, by its own versions, the tables were open. For the present, ask group 0.
 	Group uint32 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	// Absent for the present.
-	At            *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	At *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	// Names of runs, and proofs, to be looked up for Receipt.proven.
+	Claims        []uint64 `protobuf:"fixed64,4,rep,packed,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListReceiptsRequest) Reset() {
 	*x = ListReceiptsRequest{}
-	mi := &file_freshet_v1_release_proto_msgTypes[5]
+	mi := &file_freshet_v1_release_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +736,7 @@ func (x *ListReceiptsRequest) String() string {
 func (*ListReceiptsRequest) ProtoMessage() {}
 
 func (x *ListReceiptsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[5]
+	mi := &file_freshet_v1_release_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +749,7 @@ func (x *ListReceiptsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReceiptsRequest.ProtoReflect.Descriptor instead.
 func (*ListReceiptsRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{5}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListReceiptsRequest) GetTables() []string {
@@ -644,6 +773,13 @@ func (x *ListReceiptsRequest) GetAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *ListReceiptsRequest) GetClaims() []uint64 {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
 type ListReceiptsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By full name.
@@ -654,7 +790,7 @@ type ListReceiptsResponse struct {
 
 func (x *ListReceiptsResponse) Reset() {
 	*x = ListReceiptsResponse{}
-	mi := &file_freshet_v1_release_proto_msgTypes[6]
+	mi := &file_freshet_v1_release_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +802,7 @@ func (x *ListReceiptsResponse) String() string {
 func (*ListReceiptsResponse) ProtoMessage() {}
 
 func (x *ListReceiptsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[6]
+	mi := &file_freshet_v1_release_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +815,7 @@ func (x *ListReceiptsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReceiptsResponse.ProtoReflect.Descriptor instead.
 func (*ListReceiptsResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{6}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListReceiptsResponse) GetReceipts() map[string]*Receipt {
@@ -705,17 +841,17 @@ type Receipt struct {
 	WholeSince []uint64 `protobuf:"fixed64,5,rep,packed,name=whole_since,json=wholeSince,proto3" json:"whole_since,omitempty"`
 	// Unless the table is whole or has no record: why it is open now, in words.
 	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
-	// The last LoadedTable.first_weights of each part that has given any. Only group 0 has them.
-	FirstWeights []uint64 `protobuf:"fixed64,7,rep,packed,name=first_weights,json=firstWeights,proto3" json:"first_weights,omitempty"`
-	// The last 64 different values of LoadedTable.run, oldest first. Only group 0 has them.
-	Runs          []uint64 `protobuf:"fixed64,8,rep,packed,name=runs,proto3" json:"runs,omitempty"`
+	// The training run whose weights the table has, or zero. An import ends it, and a rollback or a rescue brings it back.
+	Run uint64 `protobuf:"fixed64,9,opt,name=run,proto3" json:"run,omitempty"`
+	// Those of the request's claims that are that run, or that it has recorded as proofs. Only group 0 has the proofs.
+	Proven        []uint64 `protobuf:"fixed64,10,rep,packed,name=proven,proto3" json:"proven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_freshet_v1_release_proto_msgTypes[7]
+	mi := &file_freshet_v1_release_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +863,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[7]
+	mi := &file_freshet_v1_release_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +876,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{7}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Receipt) GetState() Receipt_State {
@@ -785,16 +921,16 @@ func (x *Receipt) GetReason() string {
 	return ""
 }
 
-func (x *Receipt) GetFirstWeights() []uint64 {
+func (x *Receipt) GetRun() uint64 {
 	if x != nil {
-		return x.FirstWeights
+		return x.Run
 	}
-	return nil
+	return 0
 }
 
-func (x *Receipt) GetRuns() []uint64 {
+func (x *Receipt) GetProven() []uint64 {
 	if x != nil {
-		return x.Runs
+		return x.Proven
 	}
 	return nil
 }
@@ -811,7 +947,7 @@ type FindTermRequest struct {
 
 func (x *FindTermRequest) Reset() {
 	*x = FindTermRequest{}
-	mi := &file_freshet_v1_release_proto_msgTypes[8]
+	mi := &file_freshet_v1_release_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +959,7 @@ func (x *FindTermRequest) String() string {
 func (*FindTermRequest) ProtoMessage() {}
 
 func (x *FindTermRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[8]
+	mi := &file_freshet_v1_release_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +972,7 @@ func (x *FindTermRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindTermRequest.ProtoReflect.Descriptor instead.
 func (*FindTermRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FindTermRequest) GetGroup() uint32 {
@@ -875,7 +1011,7 @@ type FindTermResponse struct {
 
 func (x *FindTermResponse) Reset() {
 	*x = FindTermResponse{}
-	mi := &file_freshet_v1_release_proto_msgTypes[9]
+	mi := &file_freshet_v1_release_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1023,7 @@ func (x *FindTermResponse) String() string {
 func (*FindTermResponse) ProtoMessage() {}
 
 func (x *FindTermResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[9]
+	mi := &file_freshet_v1_release_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1036,7 @@ func (x *FindTermResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindTermResponse.ProtoReflect.Descriptor instead.
 func (*FindTermResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FindTermResponse) GetTerm() uint64 {
@@ -950,7 +1086,7 @@ type RecordRescueRequest struct {
 
 func (x *RecordRescueRequest) Reset() {
 	*x = RecordRescueRequest{}
-	mi := &file_freshet_v1_release_proto_msgTypes[10]
+	mi := &file_freshet_v1_release_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1098,7 @@ func (x *RecordRescueRequest) String() string {
 func (*RecordRescueRequest) ProtoMessage() {}
 
 func (x *RecordRescueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[10]
+	mi := &file_freshet_v1_release_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1111,7 @@ func (x *RecordRescueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRescueRequest.ProtoReflect.Descriptor instead.
 func (*RecordRescueRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecordRescueRequest) GetGroup() uint32 {
@@ -1042,7 +1178,7 @@ type RecordRescueResponse struct {
 
 func (x *RecordRescueResponse) Reset() {
 	*x = RecordRescueResponse{}
-	mi := &file_freshet_v1_release_proto_msgTypes[11]
+	mi := &file_freshet_v1_release_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1190,7 @@ func (x *RecordRescueResponse) String() string {
 func (*RecordRescueResponse) ProtoMessage() {}
 
 func (x *RecordRescueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[11]
+	mi := &file_freshet_v1_release_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1203,7 @@ func (x *RecordRescueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRescueResponse.ProtoReflect.Descriptor instead.
 func (*RecordRescueResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{14}
 }
 
 type CompleteReleaseRequest struct {
@@ -1081,7 +1217,7 @@ type CompleteReleaseRequest struct {
 
 func (x *CompleteReleaseRequest) Reset() {
 	*x = CompleteReleaseRequest{}
-	mi := &file_freshet_v1_release_proto_msgTypes[12]
+	mi := &file_freshet_v1_release_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1229,7 @@ func (x *CompleteReleaseRequest) String() string {
 func (*CompleteReleaseRequest) ProtoMessage() {}
 
 func (x *CompleteReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[12]
+	mi := &file_freshet_v1_release_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1242,7 @@ func (x *CompleteReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteReleaseRequest.ProtoReflect.Descriptor instead.
 func (*CompleteReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{12}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CompleteReleaseRequest) GetName() string {
@@ -1131,7 +1267,7 @@ type CompleteReleaseResponse struct {
 
 func (x *CompleteReleaseResponse) Reset() {
 	*x = CompleteReleaseResponse{}
-	mi := &file_freshet_v1_release_proto_msgTypes[13]
+	mi := &file_freshet_v1_release_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1279,7 @@ func (x *CompleteReleaseResponse) String() string {
 func (*CompleteReleaseResponse) ProtoMessage() {}
 
 func (x *CompleteReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[13]
+	mi := &file_freshet_v1_release_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1292,7 @@ func (x *CompleteReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteReleaseResponse.ProtoReflect.Descriptor instead.
 func (*CompleteReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{13}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{16}
 }
 
 type PromoteReleaseRequest struct {
@@ -1174,7 +1310,7 @@ type PromoteReleaseRequest struct {
 
 func (x *PromoteReleaseRequest) Reset() {
 	*x = PromoteReleaseRequest{}
-	mi := &file_freshet_v1_release_proto_msgTypes[14]
+	mi := &file_freshet_v1_release_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1322,7 @@ func (x *PromoteReleaseRequest) String() string {
 func (*PromoteReleaseRequest) ProtoMessage() {}
 
 func (x *PromoteReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[14]
+	mi := &file_freshet_v1_release_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1335,7 @@ func (x *PromoteReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteReleaseRequest.ProtoReflect.Descriptor instead.
 func (*PromoteReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{14}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PromoteReleaseRequest) GetName() string {
@@ -1241,7 +1377,7 @@ type PromoteReleaseResponse struct {
 
 func (x *PromoteReleaseResponse) Reset() {
 	*x = PromoteReleaseResponse{}
-	mi := &file_freshet_v1_release_proto_msgTypes[15]
+	mi := &file_freshet_v1_release_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1389,7 @@ func (x *PromoteReleaseResponse) String() string {
 func (*PromoteReleaseResponse) ProtoMessage() {}
 
 func (x *PromoteReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[15]
+	mi := &file_freshet_v1_release_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1402,7 @@ func (x *PromoteReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteReleaseResponse.ProtoReflect.Descriptor instead.
 func (*PromoteReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{15}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PromoteReleaseResponse) GetLiveIn() []string {
@@ -1298,7 +1434,7 @@ type RetireReleaseRequest struct {
 
 func (x *RetireReleaseRequest) Reset() {
 	*x = RetireReleaseRequest{}
-	mi := &file_freshet_v1_release_proto_msgTypes[16]
+	mi := &file_freshet_v1_release_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1446,7 @@ func (x *RetireReleaseRequest) String() string {
 func (*RetireReleaseRequest) ProtoMessage() {}
 
 func (x *RetireReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[16]
+	mi := &file_freshet_v1_release_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1459,7 @@ func (x *RetireReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireReleaseRequest.ProtoReflect.Descriptor instead.
 func (*RetireReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{16}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RetireReleaseRequest) GetName() string {
@@ -1364,7 +1500,7 @@ type RetireReleaseResponse struct {
 
 func (x *RetireReleaseResponse) Reset() {
 	*x = RetireReleaseResponse{}
-	mi := &file_freshet_v1_release_proto_msgTypes[17]
+	mi := &file_freshet_v1_release_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1512,7 @@ func (x *RetireReleaseResponse) String() string {
 func (*RetireReleaseResponse) ProtoMessage() {}
 
 func (x *RetireReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[17]
+	mi := &file_freshet_v1_release_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1525,7 @@ func (x *RetireReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireReleaseResponse.ProtoReflect.Descriptor instead.
 func (*RetireReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{17}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RetireReleaseResponse) GetTables() []string {
@@ -1412,7 +1548,7 @@ type ReleaseStatus struct {
 
 func (x *ReleaseStatus) Reset() {
 	*x = ReleaseStatus{}
-	mi := &file_freshet_v1_release_proto_msgTypes[18]
+	mi := &file_freshet_v1_release_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1560,7 @@ func (x *ReleaseStatus) String() string {
 func (*ReleaseStatus) ProtoMessage() {}
 
 func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[18]
+	mi := &file_freshet_v1_release_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1573,7 @@ func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatus.ProtoReflect.Descriptor instead.
 func (*ReleaseStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{18}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReleaseStatus) GetName() string {
@@ -1491,7 +1627,7 @@ type RegionRelease struct {
 
 func (x *RegionRelease) Reset() {
 	*x = RegionRelease{}
-	mi := &file_freshet_v1_release_proto_msgTypes[19]
+	mi := &file_freshet_v1_release_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1639,7 @@ func (x *RegionRelease) String() string {
 func (*RegionRelease) ProtoMessage() {}
 
 func (x *RegionRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[19]
+	mi := &file_freshet_v1_release_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1652,7 @@ func (x *RegionRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionRelease.ProtoReflect.Descriptor instead.
 func (*RegionRelease) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{19}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RegionRelease) GetRegion() string {
@@ -1610,32 +1746,41 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\breplaces\x18\v \x01(\bR\breplaces\x1aS\n" +
 	"\fDetailsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.freshet.v1.LoadedTableR\x05value:\x028\x01\"\xe2\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.freshet.v1.LoadedTableR\x05value:\x028\x01\"\xc1\x02\n" +
 	"\vLoadedTable\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x02 \x01(\rR\x05parts\x12\x18\n" +
 	"\aoptions\x18\x03 \x01(\fR\aoptions\x129\n" +
-	"\aoutcome\x18\x04 \x01(\x0e2\x1f.freshet.v1.LoadedTable.OutcomeR\aoutcome\x12#\n" +
-	"\rfirst_weights\x18\x05 \x01(\x06R\ffirstWeights\x12\x10\n" +
-	"\x03run\x18\x06 \x01(\x06R\x03run\x12#\n" +
-	"\rreplaces_runs\x18\a \x01(\bR\freplacesRuns\"x\n" +
+	"\aoutcome\x18\x04 \x01(\x0e2\x1f.freshet.v1.LoadedTable.OutcomeR\aoutcome\x12\x10\n" +
+	"\x03run\x18\x06 \x01(\x06R\x03run\x12!\n" +
+	"\freplaces_run\x18\a \x01(\bR\vreplacesRun\"x\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OUTCOME_ONLY_THESE\x10\x01\x12\x14\n" +
 	"\x10OUTCOME_REPLACED\x10\x02\x12\x11\n" +
 	"\rOUTCOME_MIXED\x10\x03\x12\x13\n" +
-	"\x0fOUTCOME_PARTIAL\x10\x04\"0\n" +
+	"\x0fOUTCOME_PARTIAL\x10\x04J\x04\b\x05\x10\x06\"\xa9\x01\n" +
+	"\x13RecordProofsRequest\x12C\n" +
+	"\x06tables\x18\x01 \x03(\v2+.freshet.v1.RecordProofsRequest.TablesEntryR\x06tables\x1aM\n" +
+	"\vTablesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.freshet.v1.ProofsR\x05value:\x028\x01\"2\n" +
+	"\x06Proofs\x12\x16\n" +
+	"\x06proofs\x18\x01 \x03(\x06R\x06proofs\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\"\x16\n" +
+	"\x14RecordProofsResponse\"0\n" +
 	"\x12RecordLoadResponse\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\"o\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\"\x87\x01\n" +
 	"\x13ListReceiptsRequest\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12*\n" +
-	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xb4\x01\n" +
+	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x16\n" +
+	"\x06claims\x18\x04 \x03(\x06R\x06claims\"\xb4\x01\n" +
 	"\x14ListReceiptsResponse\x12J\n" +
 	"\breceipts\x18\x01 \x03(\v2..freshet.v1.ListReceiptsResponse.ReceiptsEntryR\breceipts\x1aP\n" +
 	"\rReceiptsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.freshet.v1.ReceiptR\x05value:\x028\x01\"\xd5\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.freshet.v1.ReceiptR\x05value:\x028\x01\"\xd2\x02\n" +
 	"\aReceipt\x12/\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x19.freshet.v1.Receipt.StateR\x05state\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1a\n" +
@@ -1643,15 +1788,16 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\aoptions\x18\x04 \x01(\fR\aoptions\x12\x1f\n" +
 	"\vwhole_since\x18\x05 \x03(\x06R\n" +
 	"wholeSince\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\x12#\n" +
-	"\rfirst_weights\x18\a \x03(\x06R\ffirstWeights\x12\x12\n" +
-	"\x04runs\x18\b \x03(\x06R\x04runs\"U\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x10\n" +
+	"\x03run\x18\t \x01(\x06R\x03run\x12\x16\n" +
+	"\x06proven\x18\n" +
+	" \x03(\x06R\x06proven\"U\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STATE_FIRST_LOAD\x10\x01\x12\x0e\n" +
 	"\n" +
 	"STATE_OPEN\x10\x02\x12\x0f\n" +
-	"\vSTATE_WHOLE\x10\x03\"`\n" +
+	"\vSTATE_WHOLE\x10\x03J\x04\b\a\x10\bJ\x04\b\b\x10\t\"`\n" +
 	"\x0fFindTermRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x1d\n" +
@@ -1708,12 +1854,13 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\x04read\x18\x05 \x01(\bR\x04read\x12\x16\n" +
 	"\x06silent\x18\x06 \x01(\bR\x06silent\x12!\n" +
 	"\fread_unnamed\x18\a \x01(\bR\vreadUnnamed\x12\x1a\n" +
-	"\brevision\x18\b \x01(\x04R\brevision2\xab\x05\n" +
+	"\brevision\x18\b \x01(\x04R\brevision2\xfe\x05\n" +
 	"\x0eReleaseService\x12T\n" +
 	"\rCreateRelease\x12 .freshet.v1.CreateReleaseRequest\x1a!.freshet.v1.CreateReleaseResponse\x12K\n" +
 	"\n" +
 	"RecordLoad\x12\x1d.freshet.v1.RecordLoadRequest\x1a\x1e.freshet.v1.RecordLoadResponse\x12Q\n" +
-	"\fListReceipts\x12\x1f.freshet.v1.ListReceiptsRequest\x1a .freshet.v1.ListReceiptsResponse\x12E\n" +
+	"\fListReceipts\x12\x1f.freshet.v1.ListReceiptsRequest\x1a .freshet.v1.ListReceiptsResponse\x12Q\n" +
+	"\fRecordProofs\x12\x1f.freshet.v1.RecordProofsRequest\x1a .freshet.v1.RecordProofsResponse\x12E\n" +
 	"\bFindTerm\x12\x1b.freshet.v1.FindTermRequest\x1a\x1c.freshet.v1.FindTermResponse\x12Q\n" +
 	"\fRecordRescue\x12\x1f.freshet.v1.RecordRescueRequest\x1a .freshet.v1.RecordRescueResponse\x12Z\n" +
 	"\x0fCompleteRelease\x12\".freshet.v1.CompleteReleaseRequest\x1a#.freshet.v1.CompleteReleaseResponse\x12W\n" +
@@ -1733,7 +1880,7 @@ func file_freshet_v1_release_proto_rawDescGZIP() []byte {
 }
 
 var file_freshet_v1_release_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_freshet_v1_release_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_freshet_v1_release_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_freshet_v1_release_proto_goTypes = []any{
 	(LoadedTable_Outcome)(0),        // 0: freshet.v1.LoadedTable.Outcome
 	(Receipt_State)(0),              // 1: freshet.v1.Receipt.State
@@ -1741,60 +1888,68 @@ var file_freshet_v1_release_proto_goTypes = []any{
 	(*CreateReleaseResponse)(nil),   // 3: freshet.v1.CreateReleaseResponse
 	(*RecordLoadRequest)(nil),       // 4: freshet.v1.RecordLoadRequest
 	(*LoadedTable)(nil),             // 5: freshet.v1.LoadedTable
-	(*RecordLoadResponse)(nil),      // 6: freshet.v1.RecordLoadResponse
-	(*ListReceiptsRequest)(nil),     // 7: freshet.v1.ListReceiptsRequest
-	(*ListReceiptsResponse)(nil),    // 8: freshet.v1.ListReceiptsResponse
-	(*Receipt)(nil),                 // 9: freshet.v1.Receipt
-	(*FindTermRequest)(nil),         // 10: freshet.v1.FindTermRequest
-	(*FindTermResponse)(nil),        // 11: freshet.v1.FindTermResponse
-	(*RecordRescueRequest)(nil),     // 12: freshet.v1.RecordRescueRequest
-	(*RecordRescueResponse)(nil),    // 13: freshet.v1.RecordRescueResponse
-	(*CompleteReleaseRequest)(nil),  // 14: freshet.v1.CompleteReleaseRequest
-	(*CompleteReleaseResponse)(nil), // 15: freshet.v1.CompleteReleaseResponse
-	(*PromoteReleaseRequest)(nil),   // 16: freshet.v1.PromoteReleaseRequest
-	(*PromoteReleaseResponse)(nil),  // 17: freshet.v1.PromoteReleaseResponse
-	(*RetireReleaseRequest)(nil),    // 18: freshet.v1.RetireReleaseRequest
-	(*RetireReleaseResponse)(nil),   // 19: freshet.v1.RetireReleaseResponse
-	(*ReleaseStatus)(nil),           // 20: freshet.v1.ReleaseStatus
-	(*RegionRelease)(nil),           // 21: freshet.v1.RegionRelease
-	nil,                             // 22: freshet.v1.RecordLoadRequest.DetailsEntry
-	nil,                             // 23: freshet.v1.ListReceiptsResponse.ReceiptsEntry
-	(*Table)(nil),                   // 24: freshet.v1.Table
-	(*timestamppb.Timestamp)(nil),   // 25: google.protobuf.Timestamp
-	(ReleaseState)(0),               // 26: freshet.v1.ReleaseState
+	(*RecordProofsRequest)(nil),     // 6: freshet.v1.RecordProofsRequest
+	(*Proofs)(nil),                  // 7: freshet.v1.Proofs
+	(*RecordProofsResponse)(nil),    // 8: freshet.v1.RecordProofsResponse
+	(*RecordLoadResponse)(nil),      // 9: freshet.v1.RecordLoadResponse
+	(*ListReceiptsRequest)(nil),     // 10: freshet.v1.ListReceiptsRequest
+	(*ListReceiptsResponse)(nil),    // 11: freshet.v1.ListReceiptsResponse
+	(*Receipt)(nil),                 // 12: freshet.v1.Receipt
+	(*FindTermRequest)(nil),         // 13: freshet.v1.FindTermRequest
+	(*FindTermResponse)(nil),        // 14: freshet.v1.FindTermResponse
+	(*RecordRescueRequest)(nil),     // 15: freshet.v1.RecordRescueRequest
+	(*RecordRescueResponse)(nil),    // 16: freshet.v1.RecordRescueResponse
+	(*CompleteReleaseRequest)(nil),  // 17: freshet.v1.CompleteReleaseRequest
+	(*CompleteReleaseResponse)(nil), // 18: freshet.v1.CompleteReleaseResponse
+	(*PromoteReleaseRequest)(nil),   // 19: freshet.v1.PromoteReleaseRequest
+	(*PromoteReleaseResponse)(nil),  // 20: freshet.v1.PromoteReleaseResponse
+	(*RetireReleaseRequest)(nil),    // 21: freshet.v1.RetireReleaseRequest
+	(*RetireReleaseResponse)(nil),   // 22: freshet.v1.RetireReleaseResponse
+	(*ReleaseStatus)(nil),           // 23: freshet.v1.ReleaseStatus
+	(*RegionRelease)(nil),           // 24: freshet.v1.RegionRelease
+	nil,                             // 25: freshet.v1.RecordLoadRequest.DetailsEntry
+	nil,                             // 26: freshet.v1.RecordProofsRequest.TablesEntry
+	nil,                             // 27: freshet.v1.ListReceiptsResponse.ReceiptsEntry
+	(*Table)(nil),                   // 28: freshet.v1.Table
+	(*timestamppb.Timestamp)(nil),   // 29: google.protobuf.Timestamp
+	(ReleaseState)(0),               // 30: freshet.v1.ReleaseState
 }
 var file_freshet_v1_release_proto_depIdxs = []int32{
-	24, // 0: freshet.v1.CreateReleaseRequest.tables:type_name -> freshet.v1.Table
-	22, // 1: freshet.v1.RecordLoadRequest.details:type_name -> freshet.v1.RecordLoadRequest.DetailsEntry
+	28, // 0: freshet.v1.CreateReleaseRequest.tables:type_name -> freshet.v1.Table
+	25, // 1: freshet.v1.RecordLoadRequest.details:type_name -> freshet.v1.RecordLoadRequest.DetailsEntry
 	0,  // 2: freshet.v1.LoadedTable.outcome:type_name -> freshet.v1.LoadedTable.Outcome
-	25, // 3: freshet.v1.ListReceiptsRequest.at:type_name -> google.protobuf.Timestamp
-	23, // 4: freshet.v1.ListReceiptsResponse.receipts:type_name -> freshet.v1.ListReceiptsResponse.ReceiptsEntry
-	1,  // 5: freshet.v1.Receipt.state:type_name -> freshet.v1.Receipt.State
-	26, // 6: freshet.v1.ReleaseStatus.state:type_name -> freshet.v1.ReleaseState
-	21, // 7: freshet.v1.ReleaseStatus.regions:type_name -> freshet.v1.RegionRelease
-	5,  // 8: freshet.v1.RecordLoadRequest.DetailsEntry.value:type_name -> freshet.v1.LoadedTable
-	9,  // 9: freshet.v1.ListReceiptsResponse.ReceiptsEntry.value:type_name -> freshet.v1.Receipt
-	2,  // 10: freshet.v1.ReleaseService.CreateRelease:input_type -> freshet.v1.CreateReleaseRequest
-	4,  // 11: freshet.v1.ReleaseService.RecordLoad:input_type -> freshet.v1.RecordLoadRequest
-	7,  // 12: freshet.v1.ReleaseService.ListReceipts:input_type -> freshet.v1.ListReceiptsRequest
-	10, // 13: freshet.v1.ReleaseService.FindTerm:input_type -> freshet.v1.FindTermRequest
-	12, // 14: freshet.v1.ReleaseService.RecordRescue:input_type -> freshet.v1.RecordRescueRequest
-	14, // 15: freshet.v1.ReleaseService.CompleteRelease:input_type -> freshet.v1.CompleteReleaseRequest
-	16, // 16: freshet.v1.ReleaseService.PromoteRelease:input_type -> freshet.v1.PromoteReleaseRequest
-	18, // 17: freshet.v1.ReleaseService.RetireRelease:input_type -> freshet.v1.RetireReleaseRequest
-	3,  // 18: freshet.v1.ReleaseService.CreateRelease:output_type -> freshet.v1.CreateReleaseResponse
-	6,  // 19: freshet.v1.ReleaseService.RecordLoad:output_type -> freshet.v1.RecordLoadResponse
-	8,  // 20: freshet.v1.ReleaseService.ListReceipts:output_type -> freshet.v1.ListReceiptsResponse
-	11, // 21: freshet.v1.ReleaseService.FindTerm:output_type -> freshet.v1.FindTermResponse
-	13, // 22: freshet.v1.ReleaseService.RecordRescue:output_type -> freshet.v1.RecordRescueResponse
-	15, // 23: freshet.v1.ReleaseService.CompleteRelease:output_type -> freshet.v1.CompleteReleaseResponse
-	17, // 24: freshet.v1.ReleaseService.PromoteRelease:output_type -> freshet.v1.PromoteReleaseResponse
-	19, // 25: freshet.v1.ReleaseService.RetireRelease:output_type -> freshet.v1.RetireReleaseResponse
-	18, // [18:26] is the sub-list for method output_type
-	10, // [10:18] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	26, // 3: freshet.v1.RecordProofsRequest.tables:type_name -> freshet.v1.RecordProofsRequest.TablesEntry
+	29, // 4: freshet.v1.ListReceiptsRequest.at:type_name -> google.protobuf.Timestamp
+	27, // 5: freshet.v1.ListReceiptsResponse.receipts:type_name -> freshet.v1.ListReceiptsResponse.ReceiptsEntry
+	1,  // 6: freshet.v1.Receipt.state:type_name -> freshet.v1.Receipt.State
+	30, // 7: freshet.v1.ReleaseStatus.state:type_name -> freshet.v1.ReleaseState
+	24, // 8: freshet.v1.ReleaseStatus.regions:type_name -> freshet.v1.RegionRelease
+	5,  // 9: freshet.v1.RecordLoadRequest.DetailsEntry.value:type_name -> freshet.v1.LoadedTable
+	7,  // 10: freshet.v1.RecordProofsRequest.TablesEntry.value:type_name -> freshet.v1.Proofs
+	12, // 11: freshet.v1.ListReceiptsResponse.ReceiptsEntry.value:type_name -> freshet.v1.Receipt
+	2,  // 12: freshet.v1.ReleaseService.CreateRelease:input_type -> freshet.v1.CreateReleaseRequest
+	4,  // 13: freshet.v1.ReleaseService.RecordLoad:input_type -> freshet.v1.RecordLoadRequest
+	10, // 14: freshet.v1.ReleaseService.ListReceipts:input_type -> freshet.v1.ListReceiptsRequest
+	6,  // 15: freshet.v1.ReleaseService.RecordProofs:input_type -> freshet.v1.RecordProofsRequest
+	13, // 16: freshet.v1.ReleaseService.FindTerm:input_type -> freshet.v1.FindTermRequest
+	15, // 17: freshet.v1.ReleaseService.RecordRescue:input_type -> freshet.v1.RecordRescueRequest
+	17, // 18: freshet.v1.ReleaseService.CompleteRelease:input_type -> freshet.v1.CompleteReleaseRequest
+	19, // 19: freshet.v1.ReleaseService.PromoteRelease:input_type -> freshet.v1.PromoteReleaseRequest
+	21, // 20: freshet.v1.ReleaseService.RetireRelease:input_type -> freshet.v1.RetireReleaseRequest
+	3,  // 21: freshet.v1.ReleaseService.CreateRelease:output_type -> freshet.v1.CreateReleaseResponse
+	9,  // 22: freshet.v1.ReleaseService.RecordLoad:output_type -> freshet.v1.RecordLoadResponse
+	11, // 23: freshet.v1.ReleaseService.ListReceipts:output_type -> freshet.v1.ListReceiptsResponse
+	8,  // 24: freshet.v1.ReleaseService.RecordProofs:output_type -> freshet.v1.RecordProofsResponse
+	14, // 25: freshet.v1.ReleaseService.FindTerm:output_type -> freshet.v1.FindTermResponse
+	16, // 26: freshet.v1.ReleaseService.RecordRescue:output_type -> freshet.v1.RecordRescueResponse
+	18, // 27: freshet.v1.ReleaseService.CompleteRelease:output_type -> freshet.v1.CompleteReleaseResponse
+	20, // 28: freshet.v1.ReleaseService.PromoteRelease:output_type -> freshet.v1.PromoteReleaseResponse
+	22, // 29: freshet.v1.ReleaseService.RetireRelease:output_type -> freshet.v1.RetireReleaseResponse
+	21, // [21:30] is the sub-list for method output_type
+	12, // [12:21] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_release_proto_init() }
@@ -1810,7 +1965,7 @@ func file_freshet_v1_release_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_release_proto_rawDesc), len(file_freshet_v1_release_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const (
 	ReleaseService_CreateRelease_FullMethodName   = "/freshet.v1.ReleaseService/CreateRelease"
 	ReleaseService_RecordLoad_FullMethodName      = "/freshet.v1.ReleaseService/RecordLoad"
 	ReleaseService_ListReceipts_FullMethodName    = "/freshet.v1.ReleaseService/ListReceipts"
+	ReleaseService_RecordProofs_FullMethodName    = "/freshet.v1.ReleaseService/RecordProofs"
 	ReleaseService_FindTerm_FullMethodName        = "/freshet.v1.ReleaseService/FindTerm"
 	ReleaseService_RecordRescue_FullMethodName    = "/freshet.v1.ReleaseService/RecordRescue"
 	ReleaseService_CompleteRelease_FullMethodName = "/freshet.v1.ReleaseService/CompleteRelease"
@@ -44,6 +45,9 @@ type ReleaseServiceClient interface {
 	RecordLoad(ctx context.Context, in *RecordLoadRequest, opts ...grpc.CallOption) (*RecordLoadResponse, error)
 	// ListReceipts says of tables whether they are whole. It goes to the leader of the group that it names.
 	ListReceipts(ctx context.Context, in *ListReceiptsRequest, opts ...grpc.CallOption) (*ListReceiptsResponse, error)
+	// RecordProofs is for trainers. It notes the checkpoints that a training run has saved, for ListReceiptsRequest.claims.
+	// It goes to the leader of group 0.
+	RecordProofs(ctx context.Context, in *RecordProofsRequest, opts ...grpc.CallOption) (*RecordProofsResponse, error)
 	// FindTerm is for origin nodes. It asks a group's leader which term issued a version.
 	FindTerm(ctx context.Context, in *FindTermRequest, opts ...grpc.CallOption) (*FindTermResponse, error)
 	// RecordRescue is for origin nodes. Before a group reopens, its leader says which receipts it could prove.
@@ -88,6 +92,16 @@ func (c *releaseServiceClient) ListReceipts(ctx context.Context, in *ListReceipt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListReceiptsResponse)
 	err := c.cc.Invoke(ctx, ReleaseService_ListReceipts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *releaseServiceClient) RecordProofs(ctx context.Context, in *RecordProofsRequest, opts ...grpc.CallOption) (*RecordProofsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecordProofsResponse)
+	err := c.cc.Invoke(ctx, ReleaseService_RecordProofs_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -159,6 +173,9 @@ type ReleaseServiceServer interface {
 	RecordLoad(context.Context, *RecordLoadRequest) (*RecordLoadResponse, error)
 	// ListReceipts says of tables whether they are whole. It goes to the leader of the group that it names.
 	ListReceipts(context.Context, *ListReceiptsRequest) (*ListReceiptsResponse, error)
+	// RecordProofs is for trainers. It notes the checkpoints that a training run has saved, for ListReceiptsRequest.claims.
+	// It goes to the leader of group 0.
+	RecordProofs(context.Context, *RecordProofsRequest) (*RecordProofsResponse, error)
 	// FindTerm is for origin nodes. It asks a group's leader which term issued a version.
 	FindTerm(context.Context, *FindTermRequest) (*FindTermResponse, error)
 	// RecordRescue is for origin nodes. Before a group reopens, its leader says which receipts it could prove.
@@ -187,6 +204,9 @@ func (UnimplementedReleaseServiceServer) RecordLoad(context.Context, *RecordLoad
 }
 func (UnimplementedReleaseServiceServer) ListReceipts(context.Context, *ListReceiptsRequest) (*ListReceiptsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListReceipts not implemented")
+}
+func (UnimplementedReleaseServiceServer) RecordProofs(context.Context, *RecordProofsRequest) (*RecordProofsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordProofs not implemented")
 }
 func (UnimplementedReleaseServiceServer) FindTerm(context.Context, *FindTermRequest) (*FindTermResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindTerm not implemented")
@@ -274,6 +294,24 @@ func _ReleaseService_ListReceipts_Handler(srv interface{}, ctx context.Context, 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ReleaseServiceServer).ListReceipts(ctx, req.(*ListReceiptsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ReleaseService_RecordProofs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordProofsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReleaseServiceServer).RecordProofs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ReleaseService_RecordProofs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReleaseServiceServer).RecordProofs(ctx, req.(*RecordProofsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -386,6 +424,10 @@ var ReleaseService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListReceipts",
 			Handler:    _ReleaseService_ListReceipts_Handler,
+		},
+		{
+			MethodName: "RecordProofs",
+			Handler:    _ReleaseService_RecordProofs_Handler,
 		},
 		{
 			MethodName: "FindTerm",

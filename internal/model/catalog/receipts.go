@@ -71,6 +71,8 @@ type Receipt struct {
 	Options string `json:",omitzero"`
 	// Former has what Options were before, for a rollback (options.go).
 	Former formerOptions `json:",omitzero"`
+	// Runs says which training runs its rows have been of (runs.go).
+	Runs runHistory `json:",omitzero"`
 }
 
 func (r *Receipt) points() []*PointID { return []*PointID{&r.First, &r.Needed, &r.Last, &r.Since} }

@@ -30,6 +30,7 @@ func TestTheLargestCatalogLeavesRoomForARollbackAndATrainer(t *testing.T) {
 		receipt := Receipt{Revision: 1 << 32, Imported: 1 << 32, Served: true, Issued: true, First: point.ID, Needed: point.ID, Last: point.ID, Since: point.ID, IDs: late}
 		receipt = receipt.after(checkpoint, Ending{Options: fmt.Appendf(nil, "%0*d", MaxOptions, i)})
 		receipt.Former = formerOptions(strings.Repeat(" 1799999999999999:"+receipt.Options, mostFormerOptions+1))
+		receipt.Runs = runHistory(strings.Repeat(" 1799999999999999:ffffffffffffffff", mostRuns))
 		c.Tables[name] = row.NewTable(name, row.FP16, 4)
 		c.Receipts.put(c.Tables[name], receipt)
 		all = append(all, c.Tables[name])

@@ -51,7 +51,8 @@ var access = map[string]roles{
 	"/freshet.v1.ReleaseService/FindTerm":     origins,
 	"/freshet.v1.ReleaseService/RecordRescue": origins,
 
-	"/freshet.v1.WriterService/ReportMirror": publishers,
+	"/freshet.v1.WriterService/ReportMirror":  publishers,
+	"/freshet.v1.ReleaseService/RecordProofs": publishers,
 
 	"/freshet.v1.ReleaseService/CreateRelease":   operators,
 	"/freshet.v1.ReleaseService/CompleteRelease": operators,

@@ -137,7 +137,7 @@ func (s *releaseService) takeTurn(ctx context.Context, steps []*loadStep) (revis
 	if err := s.findEmptyTables(ctx, known, steps); err != nil {
 		return 0, err
 	}
-	if trainers := trainerSteps(known, steps, point.Versions[0]); len(trainers) > 0 {
+	if trainers := trainerSteps(known, steps); len(trainers) > 0 {
 		if _, err := o.proposeAndWait(ctx, 0, ledger.TrainersEntry(trainers)); err != nil {
 			return 0, asStatus(err)
 		}
@@ -146,6 +146,9 @@ func (s *releaseService) takeTurn(ctx context.Context, steps []*loadStep) (revis
 		for _, step := range steps {
 			if err := step.apply(known, edit, l, point); err != nil {
 				return err
+			}
+			if !step.finished {
+				step.nameRuns(edit, point)
 			}
 		}
 		return nil
@@ -281,7 +284,7 @@ func (s *releaseService) findEmptyTables(ctx context.Context, known *catalog.Cat
 }
 
 // trainerSteps returns what group 0 must log of some steps, before the catalog changes.
-func trainerSteps(known *catalog.Catalog, steps []*loadStep, now row.Version) (all []ledger.TrainerStep) {
+func trainerSteps(known *catalog.Catalog, steps []*loadStep) (all []ledger.TrainerStep) {
 	begun := map[row.Table]bool{}
 	for _, step := range steps {
 		for _, name := range step.tables {
@@ -290,13 +293,7 @@ func trainerSteps(known *catalog.Catalog, steps []*loadStep, now row.Version) (a
 				continue
 			}
 			given := step.details[name]
-			next := ledger.TrainerStep{Table: table, Part: int(given.GetPart()), Parts: int(given.GetParts()), Finished: step.finished, FirstWeights: given.GetFirstWeights()}
-			if !step.finished {
-				next.Run, next.ReplacesRuns = given.GetRun(), given.GetReplacesRuns()
-			}
-			if next.FirstWeights != 0 || next.Run != 0 {
-				next.At = now
-			}
+			next := ledger.TrainerStep{Table: table, Part: int(given.GetPart()), Parts: int(given.GetParts()), Finished: step.finished}
 			if next.Parts == 0 {
 				next.Writer = xxh3.HashString(step.writer)
 			}

@@ -81,6 +81,11 @@ func checkWithinModel(known *catalog.Catalog, model string, request any) (refusa
 			refusal = cmp.Or(refusal, checkTableOfModel(known, model, table))
 		}
 		return refusal
+	case *freshetv1.RecordProofsRequest:
+		for table := range part.Tables {
+			refusal = cmp.Or(refusal, checkTableOfModel(known, model, table))
+		}
+		return refusal
 	case *freshetv1.NoteComparisonRequest:
 		for _, table := range part.Tables {
 			refusal = cmp.Or(refusal, checkTableOfModel(known, model, table))

@@ -159,6 +159,10 @@ func (s *releaseService) ListReceipts(ctx context.Context, request *freshetv1.Li
 	if len(names) == 0 {
 		names = known.Names()
 	}
+	claims := map[uint64]bool{}
+	for _, claim := range request.Claims {
+		claims[claim] = true
+	}
 	response := &freshetv1.ListReceiptsResponse{Receipts: map[string]*freshetv1.Receipt{}}
 	for _, name := range names {
 		table := known.Tables[catalog.Recorded(name)]
@@ -168,7 +172,7 @@ func (s *releaseService) ListReceipts(ctx context.Context, request *freshetv1.Li
 		}
 		described := &freshetv1.Receipt{
 			State: freshetv1.Receipt_State(state), Revision: receipt.Revision, Imported: receipt.Imported, Options: receipt.DecodedOptions(),
-			WholeSince: describeVersions(known.Point(receipt.Since).Versions), FirstWeights: l.FirstWeights(table), Runs: l.Runs(table),
+			WholeSince: describeVersions(known.Point(receipt.Since).Versions), Run: receipt.Run(), Proven: l.Proven(table, receipt.Run(), claims),
 		}
 		if loads := known.LoadsOf(table); len(loads) > 0 {
 			described.Reason = loads[0].Reason(catalog.ReleaseOf(name))

@@ -117,31 +117,12 @@ func (s *rollbackService) openForRestoring(ctx context.Context, r ledger.Rollbac
 	if known.CheckFillable(tables) != nil {
 		return nil // it has been retired meanwhile
 	}
-	if err := s.forgetUndoneRuns(ctx, known, tables, r.To); err != nil {
-		return err
-	}
 	if _, err := s.origin.releases.takeVersions(ctx, false); err != nil { // they date the opening in each group's log
 		return err
 	}
 	_, err := s.origin.releases.record(ctx, func(_ *catalog.Catalog, edit catalog.Edit) error {
 		return edit.BeginLoad(catalog.Load{Kind: catalog.Rollback}, tables, func(string) bool { return false })
 	})
-	return err
-}
-
-// forgetUndoneRuns discards the first weights and the ids of the runs that began after a restore point.
-// A mirror would take any other weights for trained ones, also those with which the restored run began.
-func (s *rollbackService) forgetUndoneRuns(ctx context.Context, known *catalog.Catalog, tables []string, to int64) error {
-	var steps []ledger.TrainerStep
-	for _, name := range tables {
-		if table := known.Tables[name]; len(s.origin.ledgers[0].FirstWeights(table))+len(s.origin.ledgers[0].Runs(table)) > 0 {
-			steps = append(steps, ledger.TrainerStep{Table: table, BackTo: to})
-		}
-	}
-	if len(steps) == 0 {
-		return nil
-	}
-	_, err := s.origin.proposeAndWait(ctx, 0, ledger.TrainersEntry(steps))
 	return err
 }
 
@@ -169,6 +150,7 @@ func (s *rollbackService) closeAfterRestoring(ctx context.Context, r ledger.Roll
 		edit.FinishLoad(catalog.Load{Kind: catalog.Rollback, Began: known.Revision}, endings, point)
 		if !r.GivenUp {
 			edit.RestoreOptions(slices.Collect(maps.Keys(endings)), time.Unix(r.To, 0), point)
+			edit.RestoreRuns(slices.Collect(maps.Keys(endings)), time.Unix(r.To, 0), point)
 		}
 		return nil
 	})

@@ -147,9 +147,9 @@ func TestTrainersHaveFinishedOnlyOnceEveryPartHas(t *testing.T) {
 	}{
 		{TrainerStep{Writer: 5, Forget: ForgetAll}, false}, // it is killed
 		{TrainerStep{Writer: 6, Finished: true}, false},
-		{TrainerStep{Part: 0, Parts: 2, FirstWeights: 3}, false},
+		{TrainerStep{Part: 0, Parts: 2}, false},
 		{TrainerStep{Part: 0, Parts: 2, Finished: true}, false}, // before the other has begun
-		{TrainerStep{Part: 1, Parts: 2, FirstWeights: 4}, false},
+		{TrainerStep{Part: 1, Parts: 2}, false},
 		{TrainerStep{Part: 1, Parts: 2, Finished: true}, true},
 		{TrainerStep{Part: 1, Parts: 2, Forget: ForgetUnfinished}, false}, // one rank starts again
 		{TrainerStep{Part: 1, Parts: 2, Finished: true}, true},
@@ -160,31 +160,6 @@ func TestTrainersHaveFinishedOnlyOnceEveryPartHas(t *testing.T) {
 		f.mustApply(TrainersEntry([]TrainerStep{c.step}), nil)
 		if got := f.TrainersHaveFinished(table, c.step.Parts); got != c.want {
 			t.Errorf("after step %d: got %v", i, got)
-		}
-	}
-	if got := f.FirstWeights(table); !slices.Equal(got, []uint64{3, 4}) {
-		t.Errorf("the first weights are %v", got)
-	}
-}
-
-func TestATableKeepsItsRunsUntilTheyAreReplacedOrRolledBack(t *testing.T) {
-	f := newFixture(t)
-	at := func(seconds int64) row.Version { return row.Version(0).Next(time.Unix(1_800_000_000+seconds, 0)) }
-	for i, c := range []struct {
-		step TrainerStep
-		want []uint64
-	}{
-		{TrainerStep{Run: 7, At: at(10)}, []uint64{7}},
-		{TrainerStep{Run: 8, At: at(20), Parts: 2}, []uint64{7, 8}},
-		{TrainerStep{Run: 7, At: at(40)}, []uint64{7, 8}},
-		{TrainerStep{BackTo: at(30).Time().Unix()}, []uint64{7, 8}},
-		{TrainerStep{Run: 9, ReplacesRuns: true, At: at(50)}, []uint64{9}},
-		{TrainerStep{BackTo: at(45).Time().Unix()}, nil},
-	} {
-		c.step.Table = table
-		f.mustApply(TrainersEntry([]TrainerStep{c.step}), nil)
-		if got := f.Runs(table); !slices.Equal(got, c.want) {
-			t.Errorf("after step %d: got %v, want %v", i, got, c.want)
 		}
 	}
 }

@@ -14,9 +14,6 @@ import (
 // MaxParts is how many trainers may share a table.
 const MaxParts = 1 << 16
 
-// maxRuns is how many ids of runs a table keeps. It has several if trainers that began together have each drawn one.
-const maxRuns = 64
-
 // TrainerStep is the beginning or the end of one trainer's first publish into one table.
 type TrainerStep struct {
 	Table row.Table
@@ -26,15 +23,9 @@ type TrainerStep struct {
 	Finished    bool   `json:",omitzero"`
 	// Forget says what is void of the earlier steps.
 	Forget Forget `json:",omitzero"`
-	// FirstWeights is opaque. Zero keeps the one that the part had.
-	FirstWeights uint64 `json:",omitzero"`
-	// Run is opaque. Unless it is zero it joins the table's runs, after ReplacesRuns has emptied them.
-	Run          uint64 `json:",omitzero"`
-	ReplacesRuns bool   `json:",omitzero"`
-	// At is a version of group 0 from just before a step that gives FirstWeights or Run.
-	At row.Version `json:",omitzero"`
-	// BackTo, unless zero, makes this a rollback's step, which has only a Table besides. It is the restore point in Unix seconds.
-	BackTo int64 `json:",omitzero"`
+	// Proofs, unless empty, makes this a step that has only a Table besides (checkpoints.go).
+	Proofs []uint64 `json:",omitempty"`
+	olderRunStep
 }
 
 // Forget is how much of a table's record a step discards.
@@ -55,13 +46,10 @@ type trainers struct {
 	// Unfinished has a bit for each part whose last step is not an end.
 	Unfinished []byte `json:",omitempty"`
 	// Writers are the unfinished trainers that have named no part.
-	Writers      []uint64       `json:",omitempty"`
-	FirstWeights map[int]uint64 `json:",omitempty"`
-	// RunBegan is the At of the last step that changed FirstWeights. Rows from before then may be of another run.
-	RunBegan row.Version `json:",omitzero"`
-	// Runs are the ids under which trainers save the table's weights. RunsChanged is the At of the last step that added one.
-	Runs        []uint64    `json:",omitempty"`
-	RunsChanged row.Version `json:",omitzero"`
+	Writers []uint64 `json:",omitempty"`
+	olderRuns
+	// Proofs are those of checkpoints, oldest first. Each is mixed with its run, so that it proves no other.
+	Proofs []uint64 `json:",omitempty"`
 }
 
 // TrainersEntry returns the entry that records some steps. It belongs in group 0.
@@ -82,28 +70,20 @@ func (l *Ledger) applyTrainers(body []byte) error {
 	c.Trainers = map[row.Table]trainers{}
 	maps.Copy(c.Trainers, l.changes.Trainers)
 	for _, step := range steps {
-		c.Trainers[step.Table] = c.Trainers[step.Table].after(step)
+		if record := c.Trainers[step.Table]; len(step.Proofs) > 0 {
+			c.Trainers[step.Table] = record.withProofs(step.Proofs, len(c.Trainers))
+		} else {
+			c.Trainers[step.Table] = record.after(step)
+		}
 	}
 	l.setChanges(c)
 	return nil
 }
 
 func (t trainers) after(step TrainerStep) trainers {
+	t.olderRuns = t.olderRuns.after(step, t.Parts)
 	if step.BackTo != 0 {
-		if step.BackTo <= t.RunBegan.Time().Unix() {
-			t.FirstWeights = nil
-		}
-		if step.BackTo <= t.RunsChanged.Time().Unix() {
-			t.Runs = nil
-		}
 		return t
-	}
-	if step.ReplacesRuns {
-		t.Runs = nil
-	}
-	if step.Run != 0 && !slices.Contains(t.Runs, step.Run) {
-		kept := t.Runs[max(len(t.Runs)+1-maxRuns, 0):]
-		t.Runs, t.RunsChanged = append(slices.Clone(kept), step.Run), step.At
 	}
 	switch step.Forget {
 	case ForgetAll:
@@ -119,7 +99,7 @@ func (t trainers) after(step TrainerStep) trainers {
 		return t
 	}
 	if step.Parts != t.Parts {
-		t.Parts, t.Unfinished, t.FirstWeights = step.Parts, nil, nil
+		t.Parts, t.Unfinished = step.Parts, nil
 	}
 	t.Unfinished = slices.Clone(t.Unfinished)
 	if len(t.Unfinished) == 0 {
@@ -132,12 +112,6 @@ func (t trainers) after(step TrainerStep) trainers {
 	if !step.Finished {
 		t.Unfinished[step.Part/8] |= 1 << (step.Part % 8)
 	}
-	if step.FirstWeights != 0 && step.FirstWeights != t.FirstWeights[step.Part] {
-		all := map[int]uint64{}
-		maps.Copy(all, t.FirstWeights)
-		all[step.Part] = step.FirstWeights
-		t.FirstWeights, t.RunBegan = all, step.At
-	}
 	return t
 }
 
@@ -147,14 +121,4 @@ func (l *Ledger) TrainersHaveFinished(table row.Table, parts int) bool {
 	t := l.currentChanges().Trainers[table]
 	noPartIsLeft := !slices.ContainsFunc(t.Unfinished, func(bits byte) bool { return bits != 0 })
 	return noPartIsLeft && (parts > 0 || len(t.Writers) == 0)
-}
-
-// Runs returns the ids of the runs whose weights a table has. It may be called at any time.
-func (l *Ledger) Runs(table row.Table) []uint64 {
-	return l.currentChanges().Trainers[table].Runs
-}
-
-// FirstWeights returns what each of a table's parts has last given. It may be called at any time.
-func (l *Ledger) FirstWeights(table row.Table) []uint64 {
-	return slices.Sorted(maps.Values(l.currentChanges().Trainers[table].FirstWeights))
 }

@@ -139,10 +139,6 @@ class Changes:
     def ids(self, rows: Positions) -> Ids:
         return as_ids(rows + self._first_id)
 
-    def spread_rows(self, rows: int, count: int) -> Positions:
-        """At most count of the rows that have ids, evenly spread."""
-        return np.arange(0, rows, max(-(-rows // count), 1))
-
     def answers_for(self, ids: Ids, rows: int) -> NDArray[np.bool_]:
         """Which of the ids are this shard's to publish, apart from a shared row."""
         return (ids >= self._first_id) & (ids < self._first_id + rows)
@@ -283,10 +279,6 @@ class SlotChanges(Changes):
 
     def rows_of(self, ids: Ids) -> Positions:
         return np.flatnonzero(np.isin(self._ids, ids))
-
-    def spread_rows(self, rows: int, count: int) -> Positions:
-        taken = np.flatnonzero(self._ids != EMPTY)
-        return taken[super().spread_rows(len(taken), count)]
 
     def answers_for(self, ids: Ids, rows: int) -> NDArray[np.bool_]:
         return np.asarray((self._space.keepers(ids) == self._shard) & ~are_shared(ids))

@@ -4,11 +4,11 @@ The mirror opens its tables before its first row, and asks for their receipts on
 model had at attach. A table that the ranks of a sharded model share gets its receipt when the last of them has asked.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from freshet.origin import OriginReader
-from freshet.succession import Lineage, draw_run, recorded_run, runs_in
+from freshet.proofs import draw_name
 from freshet.table import Table
 from freshet.v1.release_pb2 import LoadedTable, Receipt, RecordLoadRequest
 
@@ -22,14 +22,12 @@ class Share(NamedTuple):
     options: Callable[[Mapping[str, bytes]], dict[str, bytes]]
     #: Given the same at attach, raises ValueError if the model is unlike them.
     check_options: Callable[[OriginReader, Mapping[str, bytes]], None]
-    #: By name, for the tables whose checkpoints can name a run.
-    lineages: Mapping[str, Lineage]
     rank: int = 0
     ranks: int = 1
 
 
 class FirstPublish:
-    """Only the mirror's thread may call it: first `look`, `join_run` and `begin`, then `finish` after any round."""
+    """The trainer's thread calls `look` and `choose_runs`. The mirror's then calls `begin`, and later `finish`."""
 
     def __init__(self, origin: OriginReader, writer: str, share: Share) -> None:
         self._origin = origin
@@ -47,39 +45,29 @@ class FirstPublish:
     def is_open(self) -> bool:
         return self._open is not None
 
-    def look(self) -> None:
-        self._found = self._origin.list_receipts(self._tables)
+    def look(self, claims: Iterable[int]) -> Mapping[str, Receipt]:
+        """Returns the tables' receipts, with those of the claims that their runs have proven."""
+        self._found = self._origin.list_receipts(self._tables, claims)
         self._share.check_options(self._origin, self._found_options())
+        return self._found
 
-    def found(self, table: str) -> Receipt:
-        """Its receipt as it was before attach."""
-        return self._found[table]
-
-    def runs(self, table: str) -> tuple[list[int], list[int]]:
-        """Those that the table's checkpoint has named, and those that the origin had before attach."""
-        lineage, receipt = self._share.lineages.get(table), self._found[table]
-        return lineage.runs(from_checkpoints=True) if lineage else [], runs_in(receipt.runs, receipt.imported)
-
-    def join_run(self, *, replaces: bool) -> None:
-        """Gives each table's modules one run: their own, or else the origin's, or else a new one."""
-        new = draw_run()
+    def choose_runs(self, anew: Collection[str]) -> dict[str, int]:
+        """Returns each table's run: a new one for those that begin anew or have none, and otherwise the origin's."""
+        new = draw_name()
         for table in self._tables:
-            self._runs[table] = LoadedTable(replaces_runs=replaces)
-            if lineage := self._share.lineages.get(table):
-                own, theirs = lineage.runs(from_checkpoints=False), [] if replaces else self.runs(table)[1]
-                run = next(iter([each for each in own if each in theirs] or own or theirs), new)
-                lineage.join(run)
-                self._runs[table].run = recorded_run(run, self._found[table].imported)
+            run = new if table in anew else self._found[table].run or new
+            self._runs[table] = LoadedTable(run=run, replaces_run=table in anew and self._share.rank == 0)
+        return {table: each.run for table, each in self._runs.items()}
 
-    def begin(self, first_weights: Mapping[str, int], *, with_rows: bool) -> None:
-        """first_weights has hashes for some of the tables whose training begins now.
+    def begin(self, *, with_rows: bool) -> None:
+        """Opens the tables.
 
         Unless it is with_rows, the embeddings' rows wait until they change, and hosts answer from those tables at once.
         Such a mirror makes up for no unfinished load, so the origin refuses it a table whose first load is unfinished.
         They always answer from a dense table: its one row is whole or is not found.
         """
         self._without_rows = [table.name for table in self._share.tables if table.dense or not with_rows]
-        self._open = self._open_tables(self._tables, first_weights)
+        self._open = self._open_tables(self._tables)
         self._began = self._open.began
 
     def finish(self) -> None:
@@ -88,7 +76,7 @@ class FirstPublish:
         changed = [table for table in options if options[table] != self._options.get(table)]
         if not changed:
             return
-        request, self._open = self._open or self._open_tables(changed, {}), None
+        request, self._open = self._open or self._open_tables(changed), None
         request.finished = True
         for table in changed:
             request.details[table].options = options[table]
@@ -103,12 +91,9 @@ class FirstPublish:
     def _found_options(self) -> dict[str, bytes]:
         return {table: self._found[table].options for table in self._tables}
 
-    def _open_tables(self, tables: list[str], first_weights: Mapping[str, int]) -> RecordLoadRequest:
+    def _open_tables(self, tables: list[str]) -> RecordLoadRequest:
         share = self._share
-        details = {
-            table: LoadedTable(part=share.rank, parts=share.ranks, first_weights=first_weights.get(table, 0))
-            for table in tables
-        }
+        details = {table: LoadedTable(part=share.rank, parts=share.ranks) for table in tables}
         for table in tables:
             details[table].MergeFrom(self._runs.pop(table, LoadedTable()))
         request = RecordLoadRequest(

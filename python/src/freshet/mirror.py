@@ -21,25 +21,25 @@ import logging
 import math
 import sys
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from contextlib import AbstractContextManager
 from typing import Protocol, Self
 
 from freshet.arrays import Positions
 from freshet.changes import CHUNK, Changes, Copy, SlotChanges, Snapshot, size_of_copy
 from freshet.errors import CapacityError, FreshetError
-from freshet.excerpts import RowsExcerpt, TowerExcerpt
 from freshet.exit_status import failing_the_program_if_ignored
 from freshet.first_publish import Share
 from freshet.interrupts import in_signal_handler
 from freshet.lag import earliest
 from freshet.leaving import is_a_chosen_exit, is_request_to_stop, left_out, why_the_program_ends
 from freshet.owner import Owner
+from freshet.proofs import Proofs
 from freshet.publisher import Publisher
 from freshet.releases import name_in
 from freshet.sender import LAYER, Description, Options, RowQueue, Sender, TowerQueue
 from freshet.slots import SlotMap
-from freshet.succession import EXCERPT, Part
+from freshet.succession import Lineage, Part, check_same_parts, check_same_rows
 from freshet.table import Table, find_table
 
 #: The seconds in which the sweep goes through all rows, unless that would take more weights a second than _SWEEP_RATE.
@@ -74,8 +74,7 @@ class RowSource(Protocol):
     is_last_shard: bool
     #: Which raw id each row has, or None if its number is its id.
     slots: SlotMap | None
-    #: Whether load_state_dict had set its weights before attach.
-    is_loaded: bool
+    lineage: Lineage
 
     def look(self) -> None:
         """Finds the weights in the model. Raises ValueError if they have changed in a way that cannot be followed."""
@@ -114,11 +113,13 @@ class TowerSource(Protocol):
     table: Table
     size: int
     description: Description
+    lineage: Lineage
 
     def snapshot(self) -> Snapshot:
         """Raises ValueError if the module has changed in a way that cannot be followed."""
 
-    def parts(self) -> list[Part]: ...
+    def parts(self) -> list[Part]:
+        """Its parameters, in the order of its lineage."""
 
 
 class Device(Protocol):
@@ -178,9 +179,14 @@ class Mirror:
         self._slot_maps = {source: source.slots for source in embeddings if source.slots}
         self._towers = {tower: TowerQueue(Changes(tower.table), tower.description, tower.size) for tower in towers}
         self._tables = {table.name: table for table in share.tables}  # Any rank may mark any of them.
-        self._sender = Sender(publisher, list(self._embeddings.values()), list(self._towers.values()), share, options)
+        self._publisher = publisher
+        self._is_sharded = share.ranks > 1
+        self._proofs = Proofs(
+            publisher._origin, [each.lineage for each in embeddings] + [each.lineage for each in towers]
+        )
+        queues = list(self._embeddings.values()), list(self._towers.values())
+        self._sender = Sender(publisher, *queues, share, self._proofs, options)
         self._hooks = contextlib.ExitStack()
-        self._lineages = list(share.lineages.values())
         self._swept = dict.fromkeys(embeddings, time.monotonic())  # up to when each has had its share of the sweep
         self._backlog_due = -math.inf
         self._safe_at = time.monotonic()  # the last safe moment
@@ -350,26 +356,26 @@ class Mirror:
 
     # Starting and stopping.
 
-    def _start(self, *, was_stepped: bool = False) -> None:
+    def _start(self) -> None:
         """Attach is a safe moment, and may be the last for a long time. So it hands the whole model over.
 
-        If the origin is away, later safe moments go on with that. was_stepped says that the model has been trained in
-        this process before any mirror had it.
+        If the origin goes away once it has accepted the model, later safe moments go on with that.
         """
         sender = self._sender
         try:
             self._install_hooks()
-            for lineage in self._lineages:
-                self._hooks.enter_context(lineage.mirrored())
             sender.note_change()
             self._assemble()
-            sender.start(self._take_excerpts(), was_stepped=was_stepped)
+            self._join_runs()
+            sender.thread.start()
             self._lag_reporter.add(sender.behind)
             copied = self._copy_everything(self._until_stalled())
             sender.note_all_marked()
             compared = sender.ask_for_round()
             if copied:
                 sender.wait((lambda: sender.surveyed) if self._options.initial else compared, self._until_stalled())
+            if self._is_sharded:  # Another rank's first checkpoint must not be recorded for the run before.
+                sender.wait(lambda: sender.has_begun, self._until_stalled())
         except BaseException as error:
             # A failure to publish is raised by the next step or flush, however soon it comes.
             if error is not sender.failure or not sender.surveyed:
@@ -378,23 +384,43 @@ class Mirror:
         sender.end_attach()
         self._swept = dict.fromkeys(self._embeddings, time.monotonic())
 
-    def _take_excerpts(self) -> list[RowsExcerpt | TowerExcerpt]:
-        excerpts: list[RowsExcerpt | TowerExcerpt] = []
+    def _join_runs(self) -> None:
+        """Raises ValueError unless the model may change the origin's rows. succession.py has the rule."""
+        first_publish = self._sender.first_publish
         with self._reading(list(self._embeddings)):
-            for source, queue in self._embeddings.items():
-                if source.rows:
-                    rows = queue.changes.spread_rows(source.rows, max(EXCERPT // source.table.dimension, 2))
-                    excerpts.append(RowsExcerpt(queue.changes, source.rows, source.copy_some(rows), source.is_loaded))
-            for tower in self._towers:
-                if parts := tower.parts():
-                    excerpts.append(TowerExcerpt(tower.table, tower.size, tower.snapshot(), parts))
-        return excerpts
+            receipts = first_publish.look(self._proofs.claims())
+            anew = list(self._tables)
+            if self._options.other_run == "refuse":
+                empty = self._check_descent({table: set(receipt.proven) for table, receipt in receipts.items()})
+                anew = [] if self._is_sharded else empty  # Other ranks may have proofs.
+        self._hooks.enter_context(self._proofs.following(first_publish.choose_runs(anew)))
+
+    def _check_descent(self, proven: Mapping[str, Set[int]]) -> list[str]:
+        """Returns the tables that have no proof, and need none because the origin has no rows of them."""
+        origin, empty = self._publisher._origin(lambda: True), []
+        for source, queue in self._embeddings.items():
+            name = source.table.name
+            if any(self._proofs.unproven(source.lineage, proven[name])):
+                has_rows = check_same_rows(
+                    origin, self._publisher.grid(name), queue.changes, source.rows, source.copy_some
+                )
+                empty += [] if has_rows else [name]
+        for tower in self._towers:
+            name = tower.table.name
+            if parts := list(itertools.compress(tower.parts(), self._proofs.unproven(tower.lineage, proven[name]))):
+                has_row = check_same_parts(
+                    origin, self._publisher.grid(name), tower.table, tower.snapshot().read(), parts
+                )
+                empty += [] if has_row else [name]
+        return empty
 
     def _stop(self, linger: float) -> None:
-        self._hooks.close()
-        self._device.free_spare_memory()
-        self._sender.stop(linger)
-        self._lag_reporter.remove(self._sender.behind, all_published=self._complete)
+        try:
+            self._hooks.close()  # That reads the last weights, on a device that may have failed.
+            self._device.free_spare_memory()
+        finally:
+            self._sender.stop(linger)
+            self._lag_reporter.remove(self._sender.behind, all_published=self._complete)
 
     def _check(self) -> None:
         self._owner.check("mirror")
@@ -449,7 +475,8 @@ class Mirror:
         for table in self._sender.imported:
             raise _OtherRowsError(
                 f"all changes are published, but an import has written to table {table!r} since attach, so the origin "
-                "may have other rows than the model: to replace them with the model's, attach a new mirror"
+                "may have other rows than the model: to replace them with the model's, attach a new mirror with "
+                'other_run="replace"'
             )
         if whole and not interrupted and self._options.expired_rows == "refuse":
             self._check_none_expired(seconds_left)

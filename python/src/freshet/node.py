@@ -24,7 +24,14 @@ from freshet.v1.publish_pb2 import (
     WatchLeadersRequest,
     WatchLeadersResponse,
 )
-from freshet.v1.release_pb2 import ListReceiptsRequest, ListReceiptsResponse, RecordLoadRequest, RecordLoadResponse
+from freshet.v1.release_pb2 import (
+    ListReceiptsRequest,
+    ListReceiptsResponse,
+    RecordLoadRequest,
+    RecordLoadResponse,
+    RecordProofsRequest,
+    RecordProofsResponse,
+)
 from freshet.v1.table_pb2 import ListRequest, ListResponse, NoteComparisonRequest, NoteComparisonResponse
 from freshet.v1.writers_pb2 import ReportMirrorRequest, ReportMirrorResponse
 
@@ -180,6 +187,11 @@ class Node:
     def record_load(self, request: RecordLoadRequest, timeout: float) -> "grpc.Future[RecordLoadResponse]":
         with self._beginning_call():
             call = self._channel.unary_unary(*_method("ReleaseService/RecordLoad", RecordLoadResponse))
+            return call.future(request, timeout, self._pin.header())
+
+    def record_proofs(self, request: RecordProofsRequest, timeout: float) -> "grpc.Future[RecordProofsResponse]":
+        with self._beginning_call():
+            call = self._channel.unary_unary(*_method("ReleaseService/RecordProofs", RecordProofsResponse))
             return call.future(request, timeout, self._pin.header())
 
     def list_receipts(self, request: ListReceiptsRequest, timeout: float) -> "grpc.Future[ListReceiptsResponse]":

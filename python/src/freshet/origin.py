@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import TypeVar
 
 import grpc
@@ -17,7 +17,7 @@ from freshet.shelter import sheltered
 from freshet.table import Table
 from freshet.v1.bulk_pb2 import ReserveRequest, ReserveResponse
 from freshet.v1.publish_pb2 import ReadRequest
-from freshet.v1.release_pb2 import ListReceiptsRequest, Receipt, RecordLoadRequest
+from freshet.v1.release_pb2 import ListReceiptsRequest, Receipt, RecordLoadRequest, RecordProofsRequest
 from freshet.v1.table_pb2 import ListRequest, NoteComparisonRequest
 
 _TIMEOUT = 5.0
@@ -88,8 +88,11 @@ class OriginReader:
         """Opens tables, or gives them receipts. Returns the catalog's revision."""
         return self._ask(0, Node.record_load, request, lambda asked, answer: True).revision
 
-    def list_receipts(self, tables: list[str]) -> Mapping[str, Receipt]:
-        request = ListReceiptsRequest(tables=tables)
+    def record_proofs(self, request: RecordProofsRequest) -> None:
+        self._ask(0, Node.record_proofs, request, lambda asked, answer: True)
+
+    def list_receipts(self, tables: list[str], claims: Iterable[int] = ()) -> Mapping[str, Receipt]:
+        request = ListReceiptsRequest(tables=tables, claims=claims)
         return dict(self._ask(0, Node.list_receipts, request, lambda asked, answer: True).receipts)
 
     def _call_timeout(self) -> float:

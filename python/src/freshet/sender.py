@@ -25,17 +25,16 @@ from freshet.arrays import Ids
 from freshet.batch import Batch
 from freshet.changes import CHUNK, Cancellation, Changes, Copy, HostCopy, SlotChanges, Snapshot, newest_rows
 from freshet.errors import CapacityError, FreshetError
-from freshet.excerpts import RowsExcerpt, TowerExcerpt
 from freshet.first_publish import FirstPublish, Share
 from freshet.in_flight import InFlight
 from freshet.interrupts import Condition
 from freshet.lag import earliest
 from freshet.load import Load
+from freshet.proofs import Proofs
 from freshet.publisher import Publisher
 from freshet.receipt import Receipt
 from freshet.refused_rows import RefusedRows
 from freshet.slots import Reassignment, are_shared
-from freshet.succession import UNKNOWN_FIRST_WEIGHTS, Comparison, age_of, check_named_run, check_same_run, hash_of
 from freshet.table import Table
 from freshet.waiting_rows import WaitingRows
 
@@ -44,8 +43,6 @@ THREAD_NAME = "freshet-mirror"
 CAPACITY = 64 << 20
 #: After how many seconds without a safe moment the user is told that changes are waiting for one.
 _WARN_AFTER = 60.0
-#: For how many of its largest tables a mirror records the weights with which their training begins.
-_FIRST_WEIGHTS = 8
 #: The one row of a dense table.
 LAYER = np.zeros(1, np.intp)
 
@@ -57,7 +54,7 @@ ExtraRows: TypeAlias = Literal["refuse", "delete", "keep"]
 ExpiredRows: TypeAlias = Literal["refuse", "publish", "leave"]
 #: What becomes of an edit of weights between two updates that no block, mark or flush has declared.
 UndeclaredEdits: TypeAlias = Literal["refuse", "publish"]
-#: What attach does if the origin has weights, and nothing shows that the model's are from the same run.
+#: What attach does if the origin has weights, and nothing proves that the model's descend from their run.
 OtherRun: TypeAlias = Literal["refuse", "replace"]
 
 _log = logging.getLogger("freshet")
@@ -144,6 +141,7 @@ class Sender:
         embeddings: Sequence[RowQueue],
         towers: Sequence[TowerQueue],
         share: Share,
+        proofs: Proofs,
         options: Options,
     ) -> None:
         #: How many rows the origin has acknowledged.
@@ -158,6 +156,8 @@ class Sender:
         self.uncopied_since: float | None = None
         #: Whether the origin has been searched for rows that the model lacks.
         self.surveyed = False
+        #: Whether it has opened the tables, and so named their runs.
+        self.has_begun = False
         #: Whether rows of a load wait for the regions to have room.
         self.is_loading = False
         #: By table, the ids that were found after ask_for_expired_rows, unless they are to be published.
@@ -175,7 +175,7 @@ class Sender:
         self.load = Load(
             self._origin, publisher._stamp.writer, self.closed, lambda: sum(queue.rows for queue in embeddings)
         )
-        self._first_publish = FirstPublish(self._origin, publisher._stamp.writer, share)
+        self.first_publish = FirstPublish(self._origin, publisher._stamp.writer, share)
         self._waiting = WaitingRows(self.load)
         self._refused = RefusedRows([queue.changes for queue in embeddings])
         self._in_flight = InFlight(self, lambda: CAPACITY // 4)
@@ -186,8 +186,8 @@ class Sender:
         self._towers = towers
         self._tower_sizes = {tower.changes.table: tower.size for tower in towers}
         self._options = options
-        self._excerpts: list[RowsExcerpt | TowerExcerpt] = []
-        self._was_stepped = False
+        self._proofs = proofs
+        self._rank = share.rank
         self._warned_of: float | None = None  # the last uncopied_since that the user was told of
         # The tables whose rows are compared with the origin's when they are first seen.
         self._resumed = {queue.changes for queue in embeddings if not options.initial}
@@ -208,10 +208,6 @@ class Sender:
         self._had_all_rows = False  # The last round left no row out because the origin lacks it.
         self._must_find_expired = False
         self._confirm_in = 0  # the number of the asked round that ends a flush
-
-    def start(self, excerpts: list[RowsExcerpt | TowerExcerpt], *, was_stepped: bool) -> None:
-        self._excerpts, self._was_stepped = excerpts, was_stepped
-        self.thread.start()
 
     def behind(self) -> float:
         oldest = self._oldest_unpublished()
@@ -368,52 +364,31 @@ class Sender:
             _log.warning("the origin has not answered for some rows that were sent, and may yet publish them")
         if self.thread.is_alive() and self.thread is not threading.current_thread():
             self.thread.join(max(deadline - time.monotonic(), 0))
+        self._proofs.stop(deadline)
 
     def _run(self) -> None:
         try:
-            self._first_publish.look()
-            first_weights = self._check_same_run()
             deletes = [batch for queue in self._embeddings for batch in self._survey(queue.changes)]
-            self._first_publish.join_run(replaces=self._options.other_run == "replace")
             with self._changed:
                 self.surveyed = True
                 self._changed.notify_all()
             if self._resumed:
                 self._confirm()  # The origin's rows must not be about to change, by an earlier call of the publisher.
-            self._begin_publishing(first_weights, deletes)
+            self._begin_publishing(deletes)
             while True:
                 self._wait_for_work()()
         except BaseException as error:
             self.fail(_as_failure(error))
 
-    def _check_same_run(self) -> dict[str, int]:
-        """Returns, by table, what to record of the weights with which a run begins now."""
-        excerpts, self._excerpts = sorted(self._excerpts, key=lambda excerpt: -excerpt.size), []
-        comparisons: list[Comparison] = []
-        first_weights: dict[str, int] = {}
-        hashed = 0
-        for excerpt in excerpts:
-            table, found = excerpt.table.name, []
-            receipt = self._first_publish.found(table)
-            weights_hash, recorded = hash_of(excerpt.weights(), excerpt.size, receipt.imported), receipt.first_weights
-            if self._options.other_run == "refuse":
-                age = age_of(weights_hash, recorded)
-                found = list(excerpt.compare(self._origin, self._publisher.grid(table), age))
-                check_named_run(found, *self._first_publish.runs(table))
-            if not found and not excerpt.is_loaded and not self._was_stepped and hashed < _FIRST_WEIGHTS:
-                first_weights[table], hashed = weights_hash, hashed + 1
-            elif not found and recorded and weights_hash not in recorded:  # That record is of another run.
-                first_weights[table] = UNKNOWN_FIRST_WEIGHTS
-            comparisons += found
-            self.progress_at = time.monotonic()
-        check_same_run(comparisons, was_stepped=self._was_stepped)
-        return first_weights
-
-    def _begin_publishing(self, first_weights: dict[str, int], deletes: list[Batch]) -> None:
+    def _begin_publishing(self, deletes: list[Batch]) -> None:
         """Nothing that attach refuses may come after this, or it would leave the tables open."""
         if self._embeddings:
             self.load.begin()
-        self._first_publish.begin(first_weights, with_rows=self._options.initial)
+        self.first_publish.begin(with_rows=self._options.initial)
+        self._proofs.start(names_the_runs=self._rank == 0)
+        with self._changed:
+            self.has_begun = True
+            self._changed.notify_all()
         for batch in deletes:
             self._waiting.add(batch)
         self._send_granted()
@@ -543,7 +518,7 @@ class Sender:
                 tower.snapshot = None
                 self._towers_due = now + self._options.dense_every
 
-        self._may_straggle = not (is_asked or finds_expired or self._waiting or self._first_publish.is_open)
+        self._may_straggle = not (is_asked or finds_expired or self._waiting or self.first_publish.is_open)
         self._await_rows()
         self._refused.mark_unpublished()
         _note_trained(trained)
@@ -624,15 +599,15 @@ class Sender:
             self._oldest_in_round = None
         self.load.end_round(self._publisher.release, had_all_rows=self._had_all_rows)
         ends_a_flush = self._rounds_done < self._confirm_in <= self._rounds_begun
-        ends_attach = self._first_publish.is_open and self._attached_at < (self._oldest_unpublished() or math.inf)
+        ends_attach = self.first_publish.is_open and self._attached_at < (self._oldest_unpublished() or math.inf)
         refusal = self._refused.error() if ends_a_flush or ends_attach else None
         ends_attach = ends_attach and not refusal  # A table is not whole while rows of it are refused.
         if ends_a_flush or ends_attach:
             self._confirm()  # What the origin has acknowledged counts only if no fence has come since.
-        if ends_attach or not self._first_publish.is_open:
-            self._first_publish.finish()
+        if ends_attach or not self.first_publish.is_open:
+            self.first_publish.finish()
         if ends_a_flush:
-            self.imported, self.refusal = self._first_publish.imported_tables(), refusal
+            self.imported, self.refusal = self.first_publish.imported_tables(), refusal
 
     def _send_granted(self) -> None:
         batches: list[Batch] = []

@@ -120,7 +120,7 @@ def test_a_fenced_trainer_does_not_describe_its_successors_weights(cluster):
     with Publisher(cluster.origin_addresses, "replaced") as old, Publisher(cluster.origin_addresses, "replaced") as new:
         freshet.torch.attach(new, [], {"fenced": matrix(8, 8)}).close()
         with pytest.raises(FencedError):
-            freshet.torch.attach(old, [], {"fenced": matrix(4, 8)}).close()
+            freshet.torch.attach(old, [], {"fenced": matrix(4, 8)}, other_run="replace").close()
         assert is_described(new, "fenced", matrix(8, 8))
 
 
@@ -204,7 +204,7 @@ def test_a_salvage_leaves_the_layout_of_the_weights_that_the_origin_has(eventual
     old, new = matrix(4, 8), matrix(8, 8)
     with Cluster(dense("tower")) as lost, Publisher(lost.origin_addresses, "trainer") as publisher:
         for module in new, old:
-            freshet.torch.attach(publisher, [], {"tower": module}).close()
+            freshet.torch.attach(publisher, [], {"tower": module}, other_run="replace").close()
         publisher.submit_batch(Layout(new).row(publisher.table("tower"))).wait()
         wanted = {id: read(publisher, "tower", id) for id in (0, LAYOUT_ID, HISTORY_ID)}
         wait_for_the_host(lost, eventually, wanted)

@@ -13,7 +13,6 @@ from torch import nn, optim
 import freshet.torch
 from freshet import Publisher
 from freshet.local import Cluster
-from freshet.succession import Age, Comparison
 
 KINDS = {
     "exact": {"format": "fp32"},
@@ -27,7 +26,7 @@ REFUSAL = "restarts without its checkpoint"
 @pytest.fixture(scope="module")
 def cluster():
     tables = [{"name": name, "dimension": 8, **kind} for name, kind in KINDS.items()]
-    others = "first", "second", "resumed", "small", "bags", "resized", "upgraded"
+    others = "first", "second", "resumed", "small", "bags", "resized", "upgraded", "large"
     tables += [{"name": name, "format": "fp32", "dimension": 8} for name in others]
     tables += [{"name": name, "format": "fp32", "dense": True} for name in ("tower", "head")]
     with Cluster(tables, budget="1Gbps") as cluster:
@@ -72,7 +71,6 @@ class Trainer(nn.Module):
 
     def expect_refusal(self, reason=REFUSAL, **options):
         before = self.at_the_origin()
-        # A mirror that was accepted must be closed: while one is open, later tests' modules would draw no run's id.
         with contextlib.ExitStack() as opened, pytest.raises(ValueError, match=reason):
             opened.enter_context(freshet.torch.attach(self.publisher, self.optimizer, self.modules_by_table, **options))
         assert self.at_the_origin() == before
@@ -95,12 +93,15 @@ def test_other_random_weights_are_refused_and_an_older_checkpoint_is_not(publish
 
 @pytest.mark.parametrize("table", KINDS)
 def test_the_first_weights_of_a_fixed_seed_are_refused_also_from_a_checkpoint(publisher, table):
-    untrained = Trainer(publisher, 1, table).run(other_run="replace")
+    untrained = through_a_file(Trainer(publisher, 1, table).state_dict())
+    first = Trainer(publisher, 1, table)
+    first.load_state_dict(untrained)
+    first.run(other_run="replace")
     Trainer(publisher, 1, table).run(50)  # Nothing was lost yet.
-    Trainer(publisher, 1, table).expect_refusal("the very weights with which its training began")
+    Trainer(publisher, 1, table).expect_refusal()
     restarted = Trainer(publisher, 1, table)
     restarted.load_state_dict(untrained)
-    restarted.expect_refusal("the very weights with which its training began")
+    restarted.expect_refusal()
 
 
 @pytest.mark.parametrize("left_out", ["users.weight", "tower.0.weight"])
@@ -119,12 +120,23 @@ def test_weights_that_begin_as_zeros_are_refused_and_nothing_is_deleted_first(pu
     trainer.expect_refusal(extra_rows="delete", initial=False)
 
 
-def test_a_table_is_refused_though_the_origin_lacks_the_rows_of_its_excerpt(publisher, monkeypatch):
-    monkeypatch.setattr("freshet.mirror.EXCERPT", 16)
+def test_a_table_is_refused_though_the_origin_has_only_one_of_its_rows(publisher):
     publisher.publish("first", [1], np.ones((1, 8), np.float32))
     with pytest.raises(ValueError, match=REFUSAL):
         freshet.torch.attach(publisher, [], {"first": nn.Embedding(100, 8)})
     publisher.delete("first", [1])
+
+
+def test_one_trained_row_of_a_large_table_tells_a_checkpoint_from_a_seed(publisher, monkeypatch):
+    monkeypatch.setattr("freshet.succession.CHUNK", 1 << 16)
+    first, seed = nn.Embedding.from_pretrained(torch.ones(40_000, 8)), torch.ones(40_000, 8)
+    with freshet.torch.attach(publisher, [], {"large": first}):
+        first.weight[39_001, 3] = 2
+        checkpoint = first.state_dict()["weight"].clone()
+        first.weight[39_001, 3] = 3
+    with pytest.raises(ValueError, match=REFUSAL):
+        freshet.torch.attach(publisher, [], {"large": nn.Embedding.from_pretrained(seed)}).close()
+    freshet.torch.attach(publisher, [], {"large": nn.Embedding.from_pretrained(checkpoint)}).close()
 
 
 def test_replace_publishes_the_new_weights(publisher):
@@ -134,18 +146,14 @@ def test_replace_publishes_the_new_weights(publisher):
     assert b"".join(other.at_the_origin()[0]) == other.users.weight.detach().numpy().tobytes()
 
 
-def test_fresh_weights_resemble_no_others_though_their_columns_begin_alike():
-    random = np.random.default_rng(0)
-    for _ in range(1000):
-        ours, theirs = (random.standard_normal((2, 200, 8)) + 10 * np.arange(8)).astype(np.float32)
-        assert not Comparison("", "", 0, ours, ours, theirs, Age.LATER).resembles()
-
-
-def test_weights_that_a_coarser_grid_has_rounded_are_not_taken_for_trained():
-    ours = np.random.default_rng(0).standard_normal((100, 8)).astype(np.float32)
-    fine, coarse = (np.round(ours / step) * step for step in (2**-8, 2**-3))
-    assert Comparison("", "", 0, ours, fine, coarse, Age.FIRST, has_grid=True).changes_nothing()
-    assert not Comparison("", "", 0, ours, fine, coarse + 2**-2, Age.FIRST, has_grid=True).changes_nothing()
+def test_weights_that_a_coarser_grid_has_rounded_are_not_taken_for_trained(publisher):
+    ours = np.random.default_rng(0).standard_normal((500, 8)).astype(np.float32)
+    coarse, modules = np.round(ours * 8) / 8, {"auto": nn.Embedding.from_pretrained(torch.from_numpy(ours))}
+    publisher.publish("auto", range(500), coarse + 2**-2)
+    with pytest.raises(ValueError, match=REFUSAL):
+        freshet.torch.attach(publisher, [], modules).close()
+    publisher.publish("auto", range(500), coarse)
+    freshet.torch.attach(publisher, [], modules).close()
 
 
 def test_every_rank_of_a_sharded_model_tells_a_checkpoint_from_none(cluster, run_two_ranks, tmp_path):
@@ -187,7 +195,7 @@ def test_a_restart_with_other_options_is_refused_before_any_row(publisher):
         with pytest.raises(ValueError, match=r"'bags' has mode='mean', and its last trainer had mode='sum'.*release"):
             attach(torch.zeros(50, 8), "mean", other_run=other_run)
     assert first_weight() == 1
-    attach(torch.full((60, 8), 2.0), "sum")  # A vocabulary may grow.
+    attach(torch.full((60, 8), 2.0), "sum", other_run="replace")  # A vocabulary may grow.
     assert first_weight() == 2
 
 
@@ -230,11 +238,12 @@ def test_a_torchscript_module_can_be_saved_and_loaded():
 
 
 def test_a_checkpoint_that_was_read_into_the_models_own_state_dict_counts(publisher, tmp_path):
-    """That is how torch.distributed.checkpoint loads. These weights are too few to show a resemblance."""
+    """That is how torch.distributed.checkpoint loads."""
     first, restarted = nn.Embedding(2, 8), nn.Embedding(2, 8)
-    dcp.save(first.state_dict(), checkpoint_id=tmp_path, no_dist=True)
-    first.weight.data += 1
-    freshet.torch.attach(publisher, [], {"small": first}).close()
+    with freshet.torch.attach(publisher, [], {"small": first}):
+        first.weight.data += 1
+        dcp.save(first.state_dict(), checkpoint_id=tmp_path, no_dist=True)
+        first.weight.data += 1
     state = restarted.state_dict()
     dcp.load(state, checkpoint_id=tmp_path, no_dist=True)
     restarted.load_state_dict(state)
@@ -263,7 +272,8 @@ def test_a_fixed_seed_is_refused_after_a_resize(publisher, rows):
     checkpoint = trainer(500).run(20, other_run="replace", extra_rows="delete")
     trainer(rows).expect_refusal(extra_rows="delete")
     restarted = trainer(rows)
-    restarted.load_state_dict(checkpoint | {"users.weight": checkpoint["users.weight"].repeat(2, 1)[:rows]})
+    checkpoint["users.weight"] = checkpoint["users.weight"].repeat(2, 1)[:rows]
+    restarted.load_state_dict(checkpoint)
     restarted.run(extra_rows="delete")
 
 
@@ -331,7 +341,7 @@ def deep_copy_of(trainer):
 def test_a_checkpoint_that_another_run_of_the_same_seed_saved_under_its_mirror_is_refused(publisher):
     other = Trainer(publisher, 1).run(10, other_run="replace")
     own = Trainer(publisher, 1).run(20, other_run="replace")
-    restarted_from(publisher, other).expect_refusal("saved by another run")
+    restarted_from(publisher, other).expect_refusal()
     later = restarted_from(publisher, own).run(5)
     restarted_from(publisher, own).run(5)
     restarted_from(publisher, later).run(5)
@@ -343,15 +353,69 @@ def test_a_checkpoint_that_names_no_run_joins_the_clusters(publisher):
     assert later._metadata == own._metadata
 
 
-def test_checkpoints_from_before_and_between_mirrors_are_of_their_run(publisher):
+def test_a_checkpoint_from_before_the_first_mirror_is_of_its_run(publisher):
     trainer = Trainer(publisher, 1)
     trainer.train_for(10)
-    before = copy.deepcopy(trainer.state_dict())
-    restarted_from(publisher, before).run(5, other_run="replace")
-    offline = restarted_from(publisher, before)
-    offline.train_for(5)
-    restarted_from(publisher, offline.state_dict()).run()
+    before = through_a_file(trainer.state_dict())
+    trainer.run(5, other_run="replace")
     restarted_from(publisher, before).run()
+
+
+def test_a_job_may_load_train_and_save_before_it_attaches(publisher):
+    job = Trainer(publisher, 1)
+    for day in range(3):
+        job.train_for(5)
+        checkpoint = through_a_file(job.state_dict())
+        job.run(other_run="refuse" if day else "replace")
+        job = restarted_from(publisher, checkpoint)
+
+
+@pytest.mark.parametrize("fork_of", ["its checkpoint", "its model", "its copy", "its weights"])
+def test_a_checkpoint_of_a_fork_that_no_mirror_has_had_is_refused(publisher, fork_of):
+    fork = Trainer(publisher, 1)
+    checkpoint = fork.run(10, other_run="replace")
+    if fork_of == "its checkpoint":
+        fork = restarted_from(publisher, checkpoint)
+    elif fork_of == "its copy":
+        fork = deep_copy_of(fork)
+    elif fork_of == "its weights":
+        fork = Trainer(publisher, 3)
+        fork.load_unheard(checkpoint)
+    torch.manual_seed(5)
+    fork.train_for(5)
+    restarted_from(publisher, checkpoint).run(5)
+    restarted_from(publisher, fork.state_dict()).expect_refusal()
+
+
+def test_a_run_that_begins_from_anothers_checkpoint_gets_a_name_of_its_own(publisher):
+    earlier = Trainer(publisher, 1).run(10, other_run="replace")
+    own = restarted_from(publisher, earlier).run(10, other_run="replace")
+    restarted_from(publisher, own).run(5)
+    restarted_from(publisher, earlier).expect_refusal()
+
+
+def test_one_layer_of_another_run_is_refused(publisher):
+    other = Trainer(publisher, 1).run(10, other_run="replace")
+    restarted = restarted_from(publisher, Trainer(publisher, 1).run(20, other_run="replace"))
+    for name in [name for name in other if name != "tower.2.bias"]:
+        del other[name]
+    restarted.load_state_dict(other, strict=False)
+    restarted.expect_refusal("'2.bias' of table 'tower'")
+
+
+def test_a_new_tower_of_another_size_is_refused(publisher):
+    restarted = restarted_from(publisher, Trainer(publisher, 1).run(10, other_run="replace"))
+    restarted.modules_by_table["tower"] = nn.Linear(8, 1)
+    restarted.expect_refusal("of table 'tower'")
+
+
+def test_a_name_does_not_speak_for_other_weights_that_are_read_into_the_models_own_state_dict(publisher):
+    trainer = Trainer(publisher, 1)
+    trainer.run(10, other_run="replace")
+    state = trainer.state_dict()
+    state.update(Trainer(publisher, 2).state_dict())
+    trainer.load_state_dict(state)
+    trainer.expect_refusal()
 
 
 def test_a_checkpoint_that_was_read_into_a_stepped_models_own_state_dict_names_no_run(publisher):
@@ -369,10 +433,15 @@ def test_a_load_under_a_mirror_joins_its_run(publisher):
     live = Trainer(publisher, 1)
     with freshet.torch.attach(publisher, live.optimizer, live.modules_by_table, other_run="replace"):
         live.load_state_dict(other)
+        own = through_a_file(live.state_dict())
     live.train_for(5)
-    restarted_from(publisher, live.state_dict()).run()
+    live.run()
+    offline = restarted_from(publisher, own)
+    offline.train_for(5)
+    offline.run()
 
 
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="no mirror has had those weights, so they may be a fork's")
 def test_a_model_whose_copy_is_mirrored_may_be_loaded_into_that_copy(publisher):
     trained, served = Trainer(publisher, 1), Trainer(publisher, 1)
     trained.train_for(1)
@@ -383,7 +452,6 @@ def test_a_model_whose_copy_is_mirrored_may_be_loaded_into_that_copy(publisher):
     restarted_from(publisher, trained.state_dict()).run()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the live run could have saved the same bytes")
 def test_a_checkpoint_of_another_run_is_refused_though_it_names_no_run(publisher):
     other = Trainer(publisher, 1).run(10, other_run="replace")
     live = Trainer(publisher, 1)
@@ -392,53 +460,15 @@ def test_a_checkpoint_of_another_run_is_refused_though_it_names_no_run(publisher
     restarted_from(publisher, dict(other)).expect_refusal()
 
 
-UNNAMED = pytest.mark.xfail(strict=True, raises=ValueError, reason="another run may begin with the same weights")
-
-
-@UNNAMED
-@pytest.mark.parametrize("steps_before", [0, 10])
-def test_a_checkpoint_is_accepted_though_its_run_was_first_published_without_a_name(publisher, steps_before):
-    """A checkpoint from before the first step has no name, and nor has a copy of the modules."""
+def test_the_checkpoint_of_a_model_is_refused_if_only_a_copy_of_it_was_ever_mirrored(publisher):
+    """The copy may as well have been the live run, and the model a fork of it."""
     trainer = Trainer(publisher, 1)
-    trainer.train_for(steps_before)
-    if steps_before:
-        freshet.torch.attach(publisher, [], copy.deepcopy(trainer.modules_by_table), other_run="replace").close()
-    else:
-        restarted_from(publisher, trainer.state_dict()).run(other_run="replace")
     trainer.train_for(10)
-    restarted_from(publisher, trainer.state_dict()).run()
-
-
-@UNNAMED
-def test_a_checkpoint_is_accepted_though_a_table_was_frozen_in_the_first_ones(publisher):
-    trainer = Trainer(publisher, 1)
-    trainer.optimizer = optim.SGD(trainer.tower.parameters(), lr=0.01)
-    for other_run in "replace", "refuse":
-        trainer.train_for(5)
-        restarted_from(publisher, trainer.state_dict()).run(other_run=other_run)
-    trainer.optimizer = optim.SGD(trainer.parameters(), lr=0.01)
-    trainer.train_for(5)
-    restarted_from(publisher, trainer.state_dict()).run()
-
-
-@UNNAMED
-def test_a_checkpoint_is_accepted_though_its_moving_average_was_published_first(publisher):
-    trainer = Trainer(publisher, 1)
-    average = optim.swa_utils.AveragedModel(nn.ModuleDict(trainer.modules_by_table))
+    freshet.torch.attach(publisher, [], copy.deepcopy(trainer.modules_by_table), other_run="replace").close()
     trainer.train_for(10)
-    average.update_parameters(nn.ModuleDict(trainer.modules_by_table))
-    freshet.torch.attach(publisher, [], dict(average.module), other_run="replace").close()
-    trainer.train_for(10)
-    restarted_from(publisher, trainer.state_dict()).run()
-
-
-@UNNAMED
-def test_a_checkpoint_is_accepted_though_a_copy_of_the_live_model_was_trained_with_no_mirror(publisher):
-    live = Trainer(publisher, 1)
-    live.run(10, other_run="replace")
-    offline = deep_copy_of(live)
-    offline.train_for(5)
-    restarted_from(publisher, offline.state_dict()).run()
+    restarted = restarted_from(publisher, trainer.state_dict())
+    restarted.expect_refusal('attach with other_run="replace"')
+    restarted_from(publisher, restarted.run(5, other_run="replace")).run(5)
 
 
 @pytest.mark.parametrize("how", ["under its mirror", "under its second mirror", "before its mirror", "in a block"])
@@ -458,7 +488,7 @@ def test_a_run_that_has_gone_on_from_an_untrained_checkpoint_is_not_the_one_that
         with freshet.torch.attach(publisher, [], live.modules_by_table, other_run="replace") as mirror, mirror.step():
             for weight in live.parameters():
                 weight.data += 0.01
-    restarted_from(publisher, other.state_dict()).expect_refusal("saved by another run")
+    restarted_from(publisher, other.state_dict()).expect_refusal()
 
 
 def train_by_hand(trainer, steps):
@@ -480,7 +510,7 @@ def test_a_run_that_was_trained_by_hand_is_not_the_one_that_gave_it_its_first_we
     train_by_hand(live, 20 if when == "before its mirror" else 0)
     with freshet.torch.attach(publisher, [], live.modules_by_table, other_run="replace", edits="publish"):
         train_by_hand(live, 20 if when == "under its mirror" else 0)
-    restarted_from(publisher, other.state_dict()).expect_refusal("saved by another run")
+    restarted_from(publisher, other.state_dict()).expect_refusal()
 
 
 def test_a_run_that_began_as_a_copy_of_the_live_model_and_was_reset_is_another(publisher):
@@ -492,7 +522,7 @@ def test_a_run_that_began_as_a_copy_of_the_live_model_and_was_reset_is_another(p
     for layer in other.users, *other.tower:
         layer.reset_parameters()
     other.train_for(2)
-    restarted_from(publisher, other.state_dict()).expect_refusal("saved by another run")
+    restarted_from(publisher, other.state_dict()).expect_refusal()
 
 
 def test_an_unnamed_copy_lets_in_no_other_run_of_its_seed(publisher):
@@ -500,12 +530,4 @@ def test_an_unnamed_copy_lets_in_no_other_run_of_its_seed(publisher):
     other.train_for(10)
     live.train_for(20)
     freshet.torch.attach(publisher, [], copy.deepcopy(live.modules_by_table), other_run="replace").close()
-    restarted_from(publisher, other.state_dict()).expect_refusal("saved by another run")
-
-
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="copy_ may as well have set another run's first weights")
-def test_a_checkpoint_is_accepted_though_it_was_trained_with_no_mirror_after_a_load_by_hand(publisher):
-    offline = Trainer(publisher, 3)
-    offline.load_unheard(Trainer(publisher, 1).run(10, other_run="replace"))
-    offline.train_for(5)
-    restarted_from(publisher, offline.state_dict()).run()
+    restarted_from(publisher, other.state_dict()).expect_refusal()

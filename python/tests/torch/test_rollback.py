@@ -1,6 +1,7 @@
 """A rollback stops a mirror, and gives rankers a tower that they can load."""
 
 import contextlib
+import copy
 import json
 import signal
 import subprocess
@@ -172,9 +173,7 @@ def test_neither_a_rollback_nor_an_export_brings_rows_with_other_options(videos,
     assert b"".join(rows) == np.full((16, 4), 2, np.float32).tobytes()
 
 
-def test_a_fixed_seed_is_refused_after_a_rollback_into_its_run():
-    """The origin's record of a run's first weights is then that of the run which was undone."""
-
+def test_a_rollback_into_a_run_accepts_its_checkpoints_and_no_seed_or_later_run():
     def seeded(seed):
         torch.manual_seed(seed)
         return nn.Embedding(500, 8)
@@ -195,11 +194,14 @@ def test_a_fixed_seed_is_refused_after_a_rollback_into_its_run():
     with Cluster([{"name": "items", "format": "fp32", "dimension": 8}]) as cluster:
         reconfigure(cluster, lambda config: config["origin"].update(history="4m"))
         copied = train(seeded(1))
+        earlier = copy.deepcopy(copied)
         in_the_first_run = next_restore_point()
         copied = train(copied)
         go_back()
-        train(copied)  # Within one run the record stands.
-        train(seeded(2), other_run="replace")
+        train(copied)  # It is from after the restore point, but of the same run.
+        undone = train(seeded(2), other_run="replace")
         go_back()
-        with pytest.raises(ValueError, match="restarts without its checkpoint"):
-            train(seeded(1))
+        for wrong in seeded(1), undone:
+            with pytest.raises(ValueError, match="restarts without its checkpoint"):
+                train(wrong)
+        train(earlier)

@@ -1,4 +1,4 @@
-"""A fixed seed's weights resemble the trained ones. Only a record of how that very run began tells the two apart."""
+"""A fixed seed's weights resemble the trained ones. However the run began, they are no proof."""
 
 import subprocess
 
@@ -12,7 +12,7 @@ import freshet.torch
 from freshet import Publisher
 from freshet.local import Cluster
 
-NAMES = ["imported", "loaded", "grown", "frozen", "beside", "copied"]
+NAMES = ["imported", "loaded", "grown", "frozen", "beside", "copied", "ended", "emptied"]
 REFUSAL = "restarts without its checkpoint"
 
 
@@ -82,7 +82,24 @@ def test_the_record_of_a_frozen_table_speaks_for_no_other(publisher):
     expect_refusal(publisher, {"beside": seeded(1), "frozen": seeded(2)})
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the run could have begun with that checkpoint")
 def test_a_seed_is_refused_though_the_first_mirror_had_a_copied_checkpoint(publisher):
     freshet.torch.attach(publisher, [], {"copied": nn.Embedding.from_pretrained(trained(1))}).close()
     expect_refusal(publisher, {"copied": seeded(1)})
+
+
+def test_an_import_ends_a_run_and_its_own_weights_need_no_proof(cluster, publisher, tmp_path):
+    items, imported = seeded(1), trained(2)
+    freshet.torch.attach(publisher, [], {"ended": items}).close()
+    save_file({"ended.weight": imported}, tmp_path / "model.safetensors")
+    subprocess.run(["freshet", "import", tmp_path / "model.safetensors", "--config", cluster.config], check=True)
+    expect_refusal(publisher, {"ended": items})
+    freshet.torch.attach(publisher, [], {"ended": nn.Embedding.from_pretrained(imported)}).close()
+    expect_refusal(publisher, {"ended": items})
+
+
+def test_a_model_that_fills_an_emptied_table_begins_another_run(publisher):
+    earlier = seeded(1)
+    freshet.torch.attach(publisher, [], {"emptied": earlier}).close()
+    publisher.delete("emptied", range(500))
+    run(publisher, "emptied", 2)
+    expect_refusal(publisher, {"emptied": earlier})

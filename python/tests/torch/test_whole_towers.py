@@ -758,7 +758,8 @@ EXITS_IN_AN_UPDATE = """
 import sys, torch, freshet, freshet.torch
 
 tower = torch.nn.ParameterList([torch.zeros(3)])
-with freshet.torch.attach(freshet.Publisher(sys.argv[1:], "leaver"), [], {"at_exit": tower}) as mirror, mirror.step():
+publisher = freshet.Publisher(sys.argv[1:], "leaver")
+with freshet.torch.attach(publisher, [], {"at_exit": tower}, other_run="replace") as mirror, mirror.step():
     tower[0].data += 1
     sys.exit(0)
 """

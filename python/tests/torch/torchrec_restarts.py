@@ -10,7 +10,6 @@ from torchrec_accepted import BY_ROW, NAMES, Case, output_of, shard
 
 import freshet.torchrec
 from freshet.torch.record import check_unchanged
-from freshet.torchrec.tables import ShardedTable
 
 TABLES = {name: name for name in NAMES}
 CASES = [Case(("rank 0", "row")), Case(("column", "copied")), Case(BY_ROW, raw_ids=True)]
@@ -21,12 +20,14 @@ def new_model(case, seed):
     return shard(case)
 
 
-def train(publisher, model, case, steps, **options):
+def train(publisher, model, case, steps, on_save=None, **options):
     dist.barrier()
     with freshet.torchrec.attach(publisher, model, TABLES, extra_rows="delete", **options) as mirror:
         for step in steps:
             with mirror.step():
                 output_of(model, case, step, apart=2**55 if case.raw_ids else 1).square().mean().backward()
+            if step == 3 and on_save:
+                on_save(model.state_dict())
     dist.barrier()
 
 
@@ -40,17 +41,16 @@ def local_tensors(model):
 
 
 def restart(publisher, case, patches):
-    trained = new_model(case, 1)
-    train(publisher, trained, case, range(6), other_run="replace")
+    trained, midway = new_model(case, 1), new_model(case, 2)
+    train(publisher, trained, case, range(6), midway.load_state_dict, other_run="replace")
     # run_rank.py has let this case replace the last one's options. Its restarts must pass the real check.
     patches.setattr("freshet.torch.earlier_options.check_unchanged", check_unchanged)
     saved = new_model(case, 2)
     saved.load_state_dict(trained.state_dict())
-    assert all(ShardedTable(saved, name).is_loaded for name in NAMES)
     unheard = new_model(case, 2)
     for ours, theirs in zip(local_tensors(unheard), local_tensors(trained), strict=True):
         ours.copy_(theirs)
-    for restarted in saved, unheard:
+    for restarted in saved, unheard, midway:
         train(publisher, trained, case, range(6, 12))
         for seed in 1, 3:  # the run's own, and another
             with pytest.raises(ValueError, match="restarts without its checkpoint"):

@@ -1,35 +1,43 @@
-"""Carries the id of a training run from a module into the `_metadata` of its state_dict, and back.
+"""Hears modules being saved and loaded, and carries the name of their run in the `_metadata` of a state_dict.
 
 torch.save keeps that attribute, and load_state_dict hands it to each module. It is no key of the dict, so strict loads
-and loads with weights_only are as before. A checkpoint without it names no run, and is judged by its weights alone.
+and loads with weights_only are as before.
 
-A module gets its id from a checkpoint or from a mirror. If it has neither, and has been trained from scratch where no
-mirror can have followed it, it draws one when it is saved. See journal/restarts-without-a-checkpoint.md.
+A checkpoint names a run only if its weights are that run's: under a mirror, or as the last mirror has left them.
+Any other is a fork, and gets a name of its own. That joins a run only if the module which drew it is attached.
 """
 
 import contextlib
-import multiprocessing
+import functools
 import weakref
-from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator, Mapping, Sequence, Set
+from dataclasses import dataclass, field
 from typing import Any
 
 import torch
 from torch import nn
 
-from freshet.succession import draw_run
-from freshet.torch.early_steps import under_a_mirror, was_stepped_apart
+from freshet.proofs import digest_of_all, draw_name
+from freshet.table import Table
+from freshet.torch.digests import digest_of
 
-_KEY = "freshet_run"
+_KEY = "freshet_runs"
 
 
 @dataclass
 class _Mark:
-    run: int | None = None
-    #: Whether a checkpoint has named the run, since the module's last mirror began.
-    is_from_checkpoint: bool = False
-    #: How many open mirrors have the module. Whatever it loads meanwhile is published, and so joins their run.
-    mirrors: int = 0
+    """What is known of one module's own parameters."""
+
+    #: By parameter, the runs that it descends from.
+    names: dict[str, Set[int]] = field(default_factory=dict)
+    #: The run of each open mirror, by what it calls at a save.
+    mirrors: dict[Callable[[], None], int] = field(default_factory=dict)
+    #: The run of the last mirror, and the digests with which that left the parameters.
+    left: tuple[int, list[int]] | None = None
+    #: Its name as a fork, since it was last loaded.
+    own_name: int | None = None
+    #: All the names that it has given its state_dicts.
+    written: set[int] = field(default_factory=set)
 
 
 #: By id, since a module may define its own equality. An entry ends with its module.
@@ -43,55 +51,123 @@ def _mark_of(module: nn.Module) -> _Mark:
     return _marks[id(module)]
 
 
-def note_save(module: nn.Module, state_dict: Mapping[str, Any], prefix: str, *, is_loaded: bool) -> None:
-    metadata = getattr(state_dict, "_metadata", {}).get(prefix[:-1])
-    if metadata is None:
-        return
-    if id(module) not in _marks and not is_loaded and _was_trained_apart(module):
-        _mark_of(module).run = draw_run()
-    if (mark := _marks.get(id(module))) and mark.run:
-        metadata[_KEY] = mark.run
+def _parameters_of(module: nn.Module) -> dict[str, nn.Parameter]:
+    return {name: weight for name, weight in module._parameters.items() if weight is not None}
 
 
-def _was_trained_apart(module: nn.Module) -> bool:
-    """Where several processes train one model, another may have its mirror."""
-    has_peers = torch.distributed.is_available() and torch.distributed.is_initialized()
-    return was_stepped_apart(module._parameters.values()) and not has_peers and not multiprocessing.parent_process()
+class ModuleLineage:
+    """That of the tensors which one table carries of a module. It is a succession.Lineage."""
 
+    def __init__(
+        self, table: Table, module: nn.Module, tensors: Callable[[], Sequence[torch.Tensor]], first_id: int = 0
+    ) -> None:
+        self.table = table
+        self._tensors = tensors
+        self._first_id = first_id
+        homes = {id(weight): (part, name) for part in module.modules() for name, weight in _parameters_of(part).items()}
+        # A shard is only a view of its module's weight.
+        self._homes = [homes.get(id(tensor), (module, "weight")) for tensor in tensors()]
+        self._modules = list({id(part): part for part, _ in self._homes}.values())
+        self._digests: dict[int, int] = {}  # by the id of each tensor, as of the last call of digest
 
-def note_load(module: nn.Module, metadata: Mapping[str, Any]) -> None:
-    """A module's own id proves nothing: a trainer may have read any checkpoint into the module's own state_dict."""
-    run = metadata.get(_KEY)
-    if run is None and id(module) not in _marks:
-        return
-    mark = _mark_of(module)
-    if not mark.mirrors:
-        mark.is_from_checkpoint = type(run) is int and 0 < run < 2**32 and (run != mark.run or mark.is_from_checkpoint)
-        mark.run = run if mark.is_from_checkpoint else None
+    def digest(self) -> int:
+        self._digests = digests = {id(tensor): digest_of(tensor) for tensor in self._tensors()}
+        return digest_of_all([self._first_id, *digests.values()])
 
+    def names(self) -> list[Set[int]]:
+        return [_mark_of(part).names.get(name, frozenset()) for part, name in self._homes]
 
-class ModuleRuns:
-    """The ids of the modules whose parameters one table carries. It is a succession.Lineage."""
-
-    def __init__(self, module: nn.Module, tensors: Iterable[torch.Tensor]) -> None:
-        carried = set(map(id, tensors))
-        owners = [part for part in module.modules() if not carried.isdisjoint(map(id, part.parameters(recurse=False)))]
-        self._marks = list(map(_mark_of, owners))
-
-    def runs(self, *, from_checkpoints: bool) -> list[int]:
-        return [mark.run for mark in self._marks if mark.run and (mark.is_from_checkpoint or not from_checkpoints)]
-
-    def join(self, run: int) -> None:
-        for mark in self._marks:
-            mark.run, mark.is_from_checkpoint = run, False
+    def own_names(self) -> set[int]:
+        return {name for part in self._modules if (name := _mark_of(part).own_name)}
 
     @contextlib.contextmanager
-    def mirrored(self) -> Iterator[None]:
-        for mark in self._marks:
-            mark.mirrors += 1
+    def joined(self, run: int, on_save: Callable[[], None]) -> Iterator[None]:
+        saved: set[int] = set()
+
+        def hear(module: int) -> None:
+            """A tower's layers are saved one after another, and one digest serves them all."""
+            if not saved or module in saved:
+                saved.clear()
+                on_save()
+            saved.add(module)
+
+        listeners = [(part, functools.partial(hear, id(part))) for part in self._modules]
+        for (part, name), names in zip(self._homes, self.names(), strict=True):
+            _mark_of(part).names[name] = {*names, run}
+        for part, listener in listeners:
+            _mark_of(part).mirrors[listener] = run
         try:
-            with under_a_mirror():
-                yield
+            yield
         finally:
-            for mark in self._marks:
-                mark.mirrors -= 1
+            for part, listener in listeners:
+                mark, digests = _mark_of(part), [self._digests.get(id(each)) for each in _parameters_of(part).values()]
+                del mark.mirrors[listener]
+                mark.left = (run, list(filter(None, digests))) if all(digests) else None
+
+
+def _tell_mirrors(module: nn.Module) -> None:
+    if mark := _marks.get(id(module)):
+        for listener in list(mark.mirrors):
+            listener()
+
+
+def _names_of_checkpoint(module: nn.Module) -> list[int]:
+    mark = _mark_of(module)
+    if mark.mirrors:
+        return list(mark.mirrors.values())
+    if mark.left and mark.left[1] == list(map(digest_of, _parameters_of(module).values())):
+        return [mark.left[0]]
+    mark.left, mark.own_name = None, mark.own_name or draw_name()
+    return [mark.own_name]
+
+
+def _note_load(module: nn.Module, given: Mapping[str, object], metadata: Mapping[str, Any]) -> None:
+    """A name that the module has written itself proves nothing: any checkpoint can be read into its own state_dict."""
+    mark, named = _mark_of(module), metadata.get(_KEY)
+    names = set(mark.mirrors.values()) or set(named if type(named) is list else []) - mark.written
+    for name, weight in _parameters_of(module).items():
+        if name in given:  # A trainer may give strict=False, or catch the error for another shape.
+            fits = not nn.parameter.is_lazy(weight) and getattr(given[name], "shape", None) == weight.shape
+            mark.names[name], mark.own_name = names if fits else frozenset(), None
+
+
+def _listen() -> None:
+    """PyTorch has hooks for the saves and loads of one module, but copies and pickles of it would take those along."""
+    save, load, pickle = nn.Module._save_to_state_dict, nn.Module._load_from_state_dict, nn.Module.__getstate__
+
+    @functools.wraps(save)
+    def heard_save(module: nn.Module, destination: dict[str, Any], prefix: str, *args: Any, **kwargs: Any) -> None:
+        save(module, destination, prefix, *args, **kwargs)
+        if torch.compiler.is_compiling():
+            return
+        _tell_mirrors(module)
+        metadata = getattr(destination, "_metadata", {}).get(prefix[:-1])
+        if metadata is not None and _parameters_of(module):
+            metadata[_KEY] = _names_of_checkpoint(module)
+            _mark_of(module).written.update(metadata[_KEY])
+
+    @functools.wraps(load)
+    def heard_load(
+        module: nn.Module,
+        state_dict: Mapping[str, Any],
+        prefix: str,
+        local_metadata: Mapping[str, Any],
+        *args: Any,
+        **kwargs: Any,
+    ) -> None:
+        load(module, state_dict, prefix, local_metadata, *args, **kwargs)
+        if given := {name: state_dict[prefix + name] for name in _parameters_of(module) if prefix + name in state_dict}:
+            _note_load(module, given, local_metadata or {})
+
+    @functools.wraps(pickle)
+    def heard_pickle(module: nn.Module) -> Any:
+        if not torch.compiler.is_compiling():
+            _tell_mirrors(module)
+        return pickle(module)  # type: ignore[no-untyped-call]
+
+    nn.Module._save_to_state_dict = heard_save  # type: ignore[method-assign, assignment]
+    nn.Module._load_from_state_dict = heard_load  # type: ignore[method-assign, assignment]
+    nn.Module.__getstate__ = heard_pickle  # type: ignore[method-assign]
+
+
+_listen()

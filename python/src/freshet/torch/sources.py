@@ -18,9 +18,8 @@ from freshet.changes import CHUNK, Copy, size_of_copy
 from freshet.lag import Laps, earliest
 from freshet.sender import Description
 from freshet.slots import SlotMap
-from freshet.succession import Part
+from freshet.succession import Lineage, Part
 from freshet.table import MAX_LAYER_BYTES, Table
-from freshet.torch.checkpoints import is_loaded, loaded_parameters
 from freshet.torch.copies import Constant, LayersSnapshot, copy_range, copy_rows, reshaped
 from freshet.torch.edits import undeclared_edit
 from freshet.torch.layout import Layout, LayoutRow, check_not_gathered, check_plain
@@ -28,7 +27,7 @@ from freshet.torch.modes import check_one_mode, is_in_eval
 from freshet.torch.record import Facts, Record, options_of
 from freshet.torch.rounding import check_exact
 from freshet.torch.row_sums import RowSums
-from freshet.torch.runs import ModuleRuns
+from freshet.torch.runs import ModuleLineage
 from freshet.torch.unsaved import UnsavedBuffers
 from freshet.torch.writes import address_of, writes_to
 
@@ -54,6 +53,9 @@ class Matrix:
     the _unread rows from _cursor on, or it is set in _deferred. Only the last needs an answer from the device.
     """
 
+    #: It is set by whoever knows the module that has these rows.
+    lineage: Lineage
+
     def __init__(self, table: Table, weight: torch.Tensor, first_id: int = 0, *, is_last_shard: bool = True) -> None:
         if weight.dim() != 2 or not weight.is_floating_point():
             raise ValueError(
@@ -70,7 +72,6 @@ class Matrix:
         self.is_last_shard = is_last_shard
         self.rows = len(weight)
         self.slots: SlotMap | None = None
-        self.is_loaded = False
         self._weight = weight.detach()
         self._revision = self._current_revision()
         self._recent: list[torch.Tensor] = []
@@ -240,7 +241,7 @@ class EmbeddingRows(Matrix):
         self.checks_sums = False
         super().__init__(table, self._find_weight())
         self.options = options_of(module)
-        self.is_loaded = is_loaded(module)
+        self.lineage = ModuleLineage(table, module, self.tensors)
         self._rows_at_attach = self.rows
 
     def facts(self) -> Facts:
@@ -316,16 +317,21 @@ class Layers:
         layout.check_format(table)
         self.unsaved = unsaved = UnsavedBuffers(table.name, module, mirrored)
         self.description: Description = LayoutRow(table, layout, lambda: {**trained_with(), **unsaved.record()})
+        self.lineage: Lineage = ModuleLineage(table, module, self._parameters)
 
     def tensors(self) -> list[torch.Tensor]:
         return Layout(self.module, self._mirrored).tensors
 
+    def _parameters(self) -> list[torch.Tensor]:
+        """Its buffers prove nothing, since a mere call can change one."""
+        return [tensor for tensor in self.tensors() if isinstance(tensor, nn.Parameter)]
+
     def parts(self) -> list[Part]:
-        loaded, parts, end = loaded_parameters(self.module), [], 0
+        parts, end = [], 0
         for name, tensor in Layout(self.module, self._mirrored).by_name().items():
             start, end = end, end + tensor.numel()
-            if isinstance(tensor, nn.Parameter) and start < end:
-                parts.append(Part(name, slice(start, end), id(tensor) in loaded))
+            if isinstance(tensor, nn.Parameter):
+                parts.append(Part(name, slice(start, end)))
         return parts
 
     def snapshot(self) -> LayersSnapshot:
@@ -363,10 +369,6 @@ def track_layers(
     if not may_round:
         check_exact(table, layers.tensors())
     return layers
-
-
-def lineages_of(sources: Iterable[EmbeddingRows | Layers]) -> dict[str, ModuleRuns]:
-    return {source.table.name: ModuleRuns(source.module, source.tensors()) for source in sources}
 
 
 def record_of(embeddings: list[EmbeddingRows]) -> Record:

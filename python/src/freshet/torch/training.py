@@ -23,7 +23,6 @@ from freshet.publisher import Publisher
 from freshet.sender import ExpiredRows, ExtraRows, OnPublished, Options, OtherRun, UndeclaredEdits
 from freshet.torch import moments
 from freshet.torch.earlier_options import check_options
-from freshet.torch.early_steps import attaching
 from freshet.torch.edits import Edits, Watched, is_readable, undeclared_edit
 from freshet.torch.holders import Holders, IdleModules
 from freshet.torch.record import pack_all
@@ -31,7 +30,6 @@ from freshet.torch.sources import (
     EmbeddingRows,
     Layers,
     are_the_same,
-    lineages_of,
     record_of,
     tensors_of,
     track_embedding,
@@ -65,7 +63,7 @@ def attach(
     # the same writes, and would be served. Turn it on if no pass runs on such noise. See journal/undeclared-edits.md.
     edits: UndeclaredEdits = "refuse",
     # "replace" starts a table over with new weights. It is off because a trainer that has lost its checkpoint would
-    # then have random ones served. Turn it on for one start only. See journal/restarts-without-a-checkpoint.md.
+    # then have random ones served. Turn it on for one start only. See journal/proof-of-descent.md.
     other_run: OtherRun = "refuse",
     unpublished: Collection[str] = (),
 ) -> "OptimizerMirror":
@@ -82,8 +80,8 @@ def attach(
     At the start, the rows that the origin lacks, or has with other weights, are published. With initial=False those
     that it lacks wait until they change, or for a flush. If the origin has rows beyond the end of an embedding,
     extra_rows says whether to "refuse" with a ValueError, to "delete" them or to "keep" them.
-    Weights that nothing shows to be from the same run as the origin's are a ValueError, unless other_run is "replace".
-    An embedding with other options than its last trainer's, such as another mode, always is: train a new release.
+    Weights that differ from the origin's need proof that they descend from its run, unless other_run is "replace".
+    An embedding with other options than its last trainer's, such as another mode, is refused: train a new release.
     A change of a tower's buffer that is not persistent raises too, unless unpublished lists it, as "tower.steps".
 
     Rows are rounded to their table's grid from the module's own weights. on_published is called, on the mirror's
@@ -134,7 +132,6 @@ class OptimizerMirror(Mirror):
             tables,
             lambda earlier: pack_all(record_of(embeddings), earlier),
             functools.partial(check_options, record_of(embeddings), tables, publisher._partitions),
-            lineages_of([*embeddings, *towers]),
         )
         super().__init__(publisher, embeddings, towers, Streams(self._tensors), watchdog, share, options)
         self._listed = optimizers
@@ -401,11 +398,6 @@ class OptimizerMirror(Mirror):
                 source.sums.forget()
         self._stepped_in_block.update(moved)
         return moved
-
-    def _start(self, *, was_stepped: bool = False) -> None:
-        groups = [group for optimizer in self._listed for group in optimizer.param_groups]
-        with attaching([*self._tensors(), *(weight for group in groups for weight in group["params"])]) as is_heard:
-            super()._start(was_stepped=was_stepped or is_heard)
 
     def _install_hooks(self) -> None:
         self._hooks.enter_context(self._holders.listening())

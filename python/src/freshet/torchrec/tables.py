@@ -13,8 +13,9 @@ from torchrec.distributed.mc_embedding_modules import BaseShardedManagedCollisio
 from torchrec.distributed.types import ShardedModule
 
 from freshet.table import Table
-from freshet.torch.checkpoints import is_loaded
 from freshet.torch.record import Facts, order_in
+from freshet.torch.runs import ModuleLineage
+from freshet.torch.sources import Matrix
 from freshet.torchrec.collisions import ManagedSlots
 from freshet.torchrec.kernels import Kernel, Shard, kernels_of, moved
 
@@ -72,8 +73,10 @@ class ShardedTable:
             )
         is_pooled = isinstance(self.collection, ShardedEmbeddingBagCollection)
         modules = self.collection.embedding_bags if is_pooled else self.collection.embeddings
-        #: Whether load_state_dict has set its weights since it was sharded.
-        self.is_loaded = is_loaded(modules[self._name])
+        self._module = modules[self._name]
+
+    def lineage_of(self, rows: Matrix) -> ModuleLineage:
+        return ModuleLineage(rows.table, self._module, rows.tensors, rows.first_id)
 
     def facts(self, *, any_column_order: bool = False) -> Facts:
         managers = self._managed._managed_collision_collection._managed_collision_modules if self._managed else None
@@ -98,7 +101,7 @@ class ShardedTable:
             if config.name == self._name and config.local_rows
         ]
         for shard in shards:
-            shard.is_loaded = self.is_loaded
+            shard.lineage = self.lineage_of(shard)
         for shard in shards if self._managed else []:
             shard.slots = ManagedSlots(self._managed._managed_collision_collection, self._name, is_sharded=True)
             shard.evictions_are_edits = not self._managed._allow_in_place_embed_weight_update

@@ -22,11 +22,10 @@ from freshet.releases import name_in
 from freshet.sender import ExpiredRows, ExtraRows, OnPublished, Options, OtherRun, UndeclaredEdits
 from freshet.table import Table
 from freshet.torch.earlier_options import check_options
-from freshet.torch.early_steps import attaching, note_stepped
 from freshet.torch.holders import Holders
 from freshet.torch.moments import untraced
 from freshet.torch.record import Facts, pack_all
-from freshet.torch.sources import Layers, lineages_of, tensors_of, track_layers
+from freshet.torch.sources import Layers, tensors_of, track_layers
 from freshet.torch.streams import Streams
 from freshet.torch.unsaved import leave_out
 from freshet.torch.watchdog import Watchdog
@@ -57,7 +56,7 @@ def attach(
     # the same writes, and would be served. Turn it on if no pass runs on such noise. See journal/undeclared-edits.md.
     edits: UndeclaredEdits = "refuse",
     # "replace" starts a table over with new weights. It is off because a trainer that has lost its checkpoint would
-    # then have random ones served. Turn it on for one start only. See journal/restarts-without-a-checkpoint.md.
+    # then have random ones served. Turn it on for one start only. See journal/proof-of-descent.md.
     other_run: OtherRun = "refuse",
     unpublished: Collection[str] = (),
     # It lets a planner order the tables freely. It is off because a model that reads .values() would then be served
@@ -88,8 +87,7 @@ def attach(
         mirror: Mirror = _mirror_sharded(
             publisher, model, sources, options, any_column_order=any_column_order, round_towers=round_towers
         )
-        with attaching(model.parameters()) as was_stepped:
-            mirror._start(was_stepped=was_stepped)
+        mirror._start()
         _leave_tracker(model.get_delta_tracker())
         return mirror
     if not isinstance(model, nn.Module) or _has_sharded_parts(model):
@@ -126,7 +124,7 @@ def _mirror_sharded(
             own = tables[-1].shards(table, model._env.rank, kernel_for)
             if tables[-1].is_by_column:
                 by_column.append(ColumnTable(table, own, host_group(model._env.process_group)))
-                by_column[-1].joined.is_loaded = tables[-1].is_loaded
+                by_column[-1].joined.lineage = tables[-1].lineage_of(by_column[-1].joined)
             else:
                 shards += own
         elif _has_sharded_parts(source):
@@ -147,7 +145,6 @@ def _mirror_sharded(
         list(sources),
         functools.partial(pack_all, trained_with),
         functools.partial(check_options, trained_with, list(sources), publisher._partitions),
-        lineages_of(towers),  # A sharded collection's load is given no metadata.
         model._env.rank,
         model._env.world_size,
     )
@@ -199,13 +196,6 @@ class ShardedMirror(Mirror):
             if each.table.name == name_in(self._release, table):
                 each.mark_all()
                 self._note_change()
-
-    def _start(self, *, was_stepped: bool = False) -> None:
-        """A fused kernel steps with no optimizer, but counts its lookups."""
-        kernels = [kernel.module.emb_module for kernel in self._kernels]
-        note_stepped(kernel for kernel in kernels if getattr(kernel, "step", 0))
-        with attaching(kernels) as has_looked_up:
-            super()._start(was_stepped=was_stepped or has_looked_up)
 
     def _install_hooks(self) -> None:
         self._hooks.enter_context(self._holders.listening())

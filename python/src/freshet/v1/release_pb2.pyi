@@ -70,7 +70,7 @@ class RecordLoadRequest(_message.Message):
     def __init__(self, name: _Optional[str] = ..., tables: _Optional[_Iterable[str]] = ..., finished: bool = ..., without_rows: _Optional[_Iterable[str]] = ..., trainer: bool = ..., writer: _Optional[str] = ..., ids: _Optional[int] = ..., details: _Optional[_Mapping[str, LoadedTable]] = ..., began: _Optional[int] = ..., epoch: _Optional[int] = ..., replaces: bool = ...) -> None: ...
 
 class LoadedTable(_message.Message):
-    __slots__ = ("part", "parts", "options", "outcome", "first_weights", "run", "replaces_runs")
+    __slots__ = ("part", "parts", "options", "outcome", "run", "replaces_run")
     class Outcome(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         OUTCOME_UNSPECIFIED: _ClassVar[LoadedTable.Outcome]
@@ -87,17 +87,40 @@ class LoadedTable(_message.Message):
     PARTS_FIELD_NUMBER: _ClassVar[int]
     OPTIONS_FIELD_NUMBER: _ClassVar[int]
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
-    FIRST_WEIGHTS_FIELD_NUMBER: _ClassVar[int]
     RUN_FIELD_NUMBER: _ClassVar[int]
-    REPLACES_RUNS_FIELD_NUMBER: _ClassVar[int]
+    REPLACES_RUN_FIELD_NUMBER: _ClassVar[int]
     part: int
     parts: int
     options: bytes
     outcome: LoadedTable.Outcome
-    first_weights: int
     run: int
-    replaces_runs: bool
-    def __init__(self, part: _Optional[int] = ..., parts: _Optional[int] = ..., options: _Optional[bytes] = ..., outcome: _Optional[_Union[LoadedTable.Outcome, str]] = ..., first_weights: _Optional[int] = ..., run: _Optional[int] = ..., replaces_runs: bool = ...) -> None: ...
+    replaces_run: bool
+    def __init__(self, part: _Optional[int] = ..., parts: _Optional[int] = ..., options: _Optional[bytes] = ..., outcome: _Optional[_Union[LoadedTable.Outcome, str]] = ..., run: _Optional[int] = ..., replaces_run: bool = ...) -> None: ...
+
+class RecordProofsRequest(_message.Message):
+    __slots__ = ("tables",)
+    class TablesEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: Proofs
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[_Union[Proofs, _Mapping]] = ...) -> None: ...
+    TABLES_FIELD_NUMBER: _ClassVar[int]
+    tables: _containers.MessageMap[str, Proofs]
+    def __init__(self, tables: _Optional[_Mapping[str, Proofs]] = ...) -> None: ...
+
+class Proofs(_message.Message):
+    __slots__ = ("proofs", "run")
+    PROOFS_FIELD_NUMBER: _ClassVar[int]
+    RUN_FIELD_NUMBER: _ClassVar[int]
+    proofs: _containers.RepeatedScalarFieldContainer[int]
+    run: int
+    def __init__(self, proofs: _Optional[_Iterable[int]] = ..., run: _Optional[int] = ...) -> None: ...
+
+class RecordProofsResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
 
 class RecordLoadResponse(_message.Message):
     __slots__ = ("revision",)
@@ -106,14 +129,16 @@ class RecordLoadResponse(_message.Message):
     def __init__(self, revision: _Optional[int] = ...) -> None: ...
 
 class ListReceiptsRequest(_message.Message):
-    __slots__ = ("tables", "group", "at")
+    __slots__ = ("tables", "group", "at", "claims")
     TABLES_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
     AT_FIELD_NUMBER: _ClassVar[int]
+    CLAIMS_FIELD_NUMBER: _ClassVar[int]
     tables: _containers.RepeatedScalarFieldContainer[str]
     group: int
     at: _timestamp_pb2.Timestamp
-    def __init__(self, tables: _Optional[_Iterable[str]] = ..., group: _Optional[int] = ..., at: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ...) -> None: ...
+    claims: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, tables: _Optional[_Iterable[str]] = ..., group: _Optional[int] = ..., at: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., claims: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class ListReceiptsResponse(_message.Message):
     __slots__ = ("receipts",)
@@ -129,7 +154,7 @@ class ListReceiptsResponse(_message.Message):
     def __init__(self, receipts: _Optional[_Mapping[str, Receipt]] = ...) -> None: ...
 
 class Receipt(_message.Message):
-    __slots__ = ("state", "revision", "imported", "options", "whole_since", "reason", "first_weights", "runs")
+    __slots__ = ("state", "revision", "imported", "options", "whole_since", "reason", "run", "proven")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         STATE_UNSPECIFIED: _ClassVar[Receipt.State]
@@ -146,17 +171,17 @@ class Receipt(_message.Message):
     OPTIONS_FIELD_NUMBER: _ClassVar[int]
     WHOLE_SINCE_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
-    FIRST_WEIGHTS_FIELD_NUMBER: _ClassVar[int]
-    RUNS_FIELD_NUMBER: _ClassVar[int]
+    RUN_FIELD_NUMBER: _ClassVar[int]
+    PROVEN_FIELD_NUMBER: _ClassVar[int]
     state: Receipt.State
     revision: int
     imported: int
     options: bytes
     whole_since: _containers.RepeatedScalarFieldContainer[int]
     reason: str
-    first_weights: _containers.RepeatedScalarFieldContainer[int]
-    runs: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, state: _Optional[_Union[Receipt.State, str]] = ..., revision: _Optional[int] = ..., imported: _Optional[int] = ..., options: _Optional[bytes] = ..., whole_since: _Optional[_Iterable[int]] = ..., reason: _Optional[str] = ..., first_weights: _Optional[_Iterable[int]] = ..., runs: _Optional[_Iterable[int]] = ...) -> None: ...
+    run: int
+    proven: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, state: _Optional[_Union[Receipt.State, str]] = ..., revision: _Optional[int] = ..., imported: _Optional[int] = ..., options: _Optional[bytes] = ..., whole_since: _Optional[_Iterable[int]] = ..., reason: _Optional[str] = ..., run: _Optional[int] = ..., proven: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class FindTermRequest(_message.Message):
     __slots__ = ("group", "version", "begin_term")

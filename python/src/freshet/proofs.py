@@ -1,0 +1,132 @@
+"""Tells the origin of each checkpoint that a mirrored model saves, so that a restart from it can prove its descent.
+
+Most formats keep only tensors, so the proof is a digest of the weights. A thread of its own sends it, and saving never
+waits for the origin. Weights that are as they were at attach are no proof, since a fixed seed may draw them again.
+They count only as part of a whole model that has changed.
+"""
+
+import contextlib
+import functools
+import itertools
+import logging
+import queue
+import secrets
+import threading
+import time
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+
+import xxhash
+
+from freshet.errors import FreshetError
+from freshet.origin import OriginReader
+from freshet.owner import Owner
+from freshet.succession import Lineage
+from freshet.v1.release_pb2 import RecordProofsRequest
+
+#: How many proofs of a table the origin takes at a time.
+_MOST_PROOFS = 1024
+
+_log = logging.getLogger("freshet")
+
+
+def draw_name() -> int:
+    """It comes from no generator that a trainer seeds."""
+    return secrets.randbelow(2**63 - 1) + 1
+
+
+def digest_of_all(numbers: Iterable[int]) -> int:
+    return xxhash.xxh3_64_intdigest(repr(list(numbers)).encode())
+
+
+class Proofs:
+    """The trainer's thread calls `claims`, `unproven`, `following` and `stop` in turn. Any thread may save."""
+
+    def __init__(self, origin: Callable[[Callable[[], bool]], OriginReader], lineages: Sequence[Lineage]) -> None:
+        self._owner = Owner()
+        self._stopped = threading.Event()
+        self._origin = origin(lambda: not self._stopped.is_set())
+        self._lineages = lineages
+        self._at_attach: dict[Lineage, int] = {}
+        self._saved: dict[Lineage, int] = {}  # the digests of a checkpoint of which only a part has been seen
+        self._runs: Mapping[str, int] = {}
+        self._unsent: queue.SimpleQueue[tuple[str, int] | None] = queue.SimpleQueue()  # None ends them.
+        self._thread: threading.Thread | None = None
+
+    def claims(self) -> set[int]:
+        """All by which the model could prove its descent."""
+        self._at_attach = {lineage: lineage.digest() for lineage in self._lineages}
+        names = {name for lineage in self._lineages for names in lineage.names() for name in names}
+        return {*names, *self._at_attach.values(), _joint(self._at_attach)}
+
+    def unproven(self, lineage: Lineage, proven: Collection[int]) -> list[bool]:
+        """For each parameter, whether it lacks a proof among the claims that the origin has confirmed."""
+        is_checkpoint = self._at_attach[lineage] in proven or _joint(self._at_attach) in proven
+        return [not is_checkpoint and names.isdisjoint(proven) for names in lineage.names()]
+
+    @contextlib.contextmanager
+    def following(self, runs: Mapping[str, int]) -> Iterator[None]:
+        """Notes each checkpoint, and the last weights, which the trainer may save later. runs has each table's."""
+        self._runs = runs
+        with contextlib.ExitStack() as stack:
+            for lineage in self._lineages:
+                name = lineage.table.name
+                stack.enter_context(lineage.joined(runs[name], functools.partial(self._note_save, lineage)))
+                for own in lineage.own_names():
+                    self._unsent.put((name, own))
+            yield
+            self._saved = {}
+            for lineage in self._lineages:
+                self._note_save(lineage)
+
+    def start(self, *, names_the_runs: bool) -> None:
+        """The origin has given the tables their runs. Only for rank 0 are those sure to be this trainer's."""
+        thread = threading.Thread(target=self._run, args=[names_the_runs], name="freshet-proofs", daemon=True)
+        thread.start()
+        self._thread = thread
+
+    def stop(self, deadline: float) -> None:
+        self._unsent.put(None)
+        if self._thread:
+            self._thread.join(max(deadline - time.monotonic(), 0))
+        self._stopped.set()
+
+    def _note_save(self, lineage: Lineage) -> None:
+        if self._owner.is_elsewhere():
+            return
+        self._saved[lineage] = digest = lineage.digest()
+        if digest != self._at_attach[lineage]:
+            self._unsent.put((lineage.table.name, digest))
+        if len(self._saved) == len(self._lineages):
+            whole, self._saved = self._saved, {}
+            unchanged = [each for each in whole if whole[each] == self._at_attach[each]]
+            for each in unchanged if len(unchanged) < len(whole) else []:
+                self._unsent.put((each.table.name, _joint(whole)))
+
+    def _run(self, names_the_runs: bool) -> None:
+        try:
+            # A trainer that has been replaced must not speak for its successor's run.
+            receipts = self._origin.list_receipts(list(self._runs)) if names_the_runs else {}
+            for proofs in itertools.chain([list(self._runs.items())], self._batches()):
+                request = RecordProofsRequest()
+                for table, proof in proofs:
+                    request.tables[table].proofs.append(proof)
+                for table, each in request.tables.items():
+                    each.run = receipts[table].run if receipts else 0
+                    each.proofs.append(self._runs[table])  # A rank that began later may have renamed the run.
+                self._origin.record_proofs(request)
+        except FreshetError as error:
+            _log.warning("the origin may not know this run's latest checkpoint, and attach may refuse it: %s", error)
+
+    def _batches(self) -> Iterator[list[tuple[str, int]]]:
+        batch: list[tuple[str, int]] = []
+        while proof := self._unsent.get():
+            batch.append(proof)
+            if self._unsent.empty() or len(batch) == _MOST_PROOFS - 1:
+                yield batch
+                batch = []
+        if batch:
+            yield batch
+
+
+def _joint(digests: Mapping[Lineage, int]) -> int:
+    return digest_of_all(sorted(digests.values()))
