@@ -533,6 +533,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1231: [An import that a rollback shut out left its tables open, and a killed one raised no warning](1231-refused-import-leaves-tables-open.md)
 - 1241: [A restart without a checkpoint, or with another run's, replaced the live model](1241-restart-replaces-the-live-model.md)
 - 1242: [After a rescue, `attach` refused the live checkpoint and accepted untrained weights](1242-seed-accepted-after-a-rescue.md)
+- 1252: [A function named `train_step(optimizer, ...)` stopped the mirror](1252-training-function-taken-for-an-optimizer.md)
 - 1255: [The live run's own checkpoint was refused](1255-own-checkpoint-refused.md)
 - 1421: [A restart without a checkpoint replaced the live model, if no trained row was in the sample](1421-trained-rows-outside-the-sample.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)

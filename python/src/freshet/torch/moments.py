@@ -13,7 +13,7 @@ import sys
 import threading
 import warnings
 from collections.abc import Callable
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any, Protocol, TypeVar, cast
 
 import torch
@@ -98,7 +98,8 @@ def running_optimizer(thread: int) -> str | None:
         code = frame.f_code
         if "step" in code.co_name and code.co_argcount:
             owner = frame.f_locals.get(code.co_varnames[0])
-            if _is_an_optimizer(owner) and not frame.f_globals.get("__name__", "").startswith(_CLOSURE_FIRST):
+            is_known = frame.f_globals.get("__name__", "").startswith(_CLOSURE_FIRST)
+            if not is_known and _is_an_optimizer(owner) and _is_method(code, owner):
                 return type(owner).__name__
         frame = frame.f_back
     return None
@@ -119,8 +120,19 @@ def _innermost_frame(thread: int) -> FrameType | None:
 
 
 def _is_an_optimizer(owner: object) -> bool:
-    """Many wrappers are plain classes."""
-    return isinstance(owner, Optimizer) or inspect.getattr_static(owner, "param_groups", None) is not None
+    """Many wrappers are plain classes. A trainer's class may have a param_groups too, to build its optimizer from."""
+    if isinstance(owner, Optimizer):
+        return True
+    groups = inspect.getattr_static(owner, "param_groups", None)
+    return groups is not None and not callable(groups) and callable(inspect.getattr_static(owner, "step", None))
+
+
+def _is_method(code: CodeType, optimizer: object) -> bool:
+    """Whether one of its classes defines that function, or it has been patched in as its step."""
+    step = inspect.getattr_static(optimizer, "step")
+    step = inspect.unwrap(step.func if isinstance(step, functools.partial) else step)
+    classes = (kind.__qualname__ for kind in type(optimizer).__mro__)
+    return code.co_qualname.rpartition(".")[0] in classes or getattr(step, "__code__", None) is code
 
 
 @functools.cache
