@@ -27,7 +27,8 @@ const laneTimeout = 10 * time.Second
 // These end a stream. They are transient, so the parts that are left go on a new one.
 var (
 	errOutOfStep = status.Error(codes.Unavailable, "the origin's answer is not to the oldest request on the stream")
-	errRestart   = status.Error(codes.Unavailable, "the origin refused an earlier request on the stream")
+	errDamaged   = status.Error(codes.Unavailable, "a request was damaged on its way to the origin")
+	errRefused   = status.Error(codes.Unavailable, "the origin refused an earlier request on the stream")
 	errGarbled   = status.Error(codes.Unavailable, "the origin's answer was damaged on its way")
 )
 
@@ -258,6 +259,9 @@ func (l *lane) stream(ctx context.Context, node *grpc.ClientConn) error {
 		}
 		l.call, l.sent, l.sentBytes = nil, 0, 0
 	})
+	if errors.Is(err, errRefused) { // A part has its outcome. That is progress, so the next stream follows with no pause.
+		return nil
+	}
 	return err
 }
 
@@ -395,12 +399,12 @@ func (l *lane) Take(received leader.Answer) error {
 		if !batch.Intact(l.parts[0].rows) || !batch.StampIntact(l.stamp(l.parts[0])) {
 			l.remove(0, nil, errOwnCopyDamaged)
 		}
-		err = errRestart
+		err = errDamaged
 	case err != nil:
 		// The part has its refusal. The rest go on a new stream.
 		l.parts[0].lastCopyRefused()
 		l.remove(0, nil, publishError(err))
-		err = errRestart
+		err = errRefused
 	default:
 		l.leaderClock.Hear(answer.Now)
 		l.roundTrip = leader.Now() - l.parts[0].sentAt

@@ -17,7 +17,7 @@ import (
 // pushEmpty queues a batch of one part, which has no rows.
 func pushEmpty(ctx context.Context, l *lane) *part {
 	p, unsent := &part{ctx: ctx, rows: &freshetv1.Rows{}, batch: newSubmission(ctx, 1, []*lane{l})}, offers{}
-	l.push(p, &unsent)
+	l.push(p, nil, &unsent)
 	unsent.flush()
 	return p
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // submitPaced is Submit for a Bulk batch that has no grant. It queues each part once the regions have room for it.
-func (p *Publisher) submitPaced(ctx context.Context, b Batch) (*Receipt, error) {
+func (p *Publisher) submitPaced(ctx context.Context, b Batch, at *place) (*Receipt, error) {
 	// All rows are checked, and put on one grid, before any is sent. The checksum covers them while they wait.
 	if b.sum == 0 {
 		b = b.Summed()
@@ -28,7 +28,7 @@ func (p *Publisher) submitPaced(ctx context.Context, b Batch) (*Receipt, error) 
 	whole := &Receipt{table: b.Table, rows: len(b.IDs) + len(b.Deletes), bytes: len(b.Values), grid: *b.RoundedTo}
 	for done := 0; done < whole.rows && err == nil; {
 		var part *Receipt
-		if part, err = p.submitPart(ctx, waiting, load, b, done); err != nil {
+		if part, err = p.submitPart(ctx, waiting, load, b, done, at); err != nil {
 			break
 		}
 		whole.add(part, done)
@@ -46,11 +46,11 @@ func (p *Publisher) submitPaced(ctx context.Context, b Batch) (*Receipt, error) 
 	return whole, nil
 }
 
-func (p *Publisher) submitPart(ctx, waiting context.Context, load *Load, b Batch, done int) (*Receipt, error) {
+func (p *Publisher) submitPart(ctx, waiting context.Context, load *Load, b Batch, done int, at *place) (*Receipt, error) {
 	part, err := load.nextPart(waiting, b, done)
 	if err != nil {
 		return nil, err
 	}
 	part.Paced = false // a release that is live nowhere takes only the loads that are begun for it
-	return p.submit(ctx, part)
+	return p.submit(ctx, part, at)
 }

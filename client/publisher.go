@@ -77,7 +77,8 @@ func (b Batch) checksum() uint64 {
 // Publisher is a trainer's connection to the origin. It is safe for concurrent use.
 //
 // It retries through failures and changes of leader, and each batch takes effect
-// at most once. Batches take effect in the order in which they were submitted.
+// at most once. A table's batches take effect in the order in which their calls began. None waits for an earlier
+// Bulk batch, which instead leaves out the rows that later ones have published, and returns their versions for those.
 //
 // A batch that has returned an error may have been published, but never over a publish
 // of any writer that begins after that return. If its context is cancelled while the origin does
@@ -86,6 +87,7 @@ func (b Batch) checksum() uint64 {
 type Publisher struct {
 	origin *Origin
 	lanes  []*lane // by group
+	order  order
 	life   context.Context
 	stop   context.CancelFunc
 	active sync.WaitGroup
@@ -153,13 +155,15 @@ func (p *Publisher) Publish(ctx context.Context, b Batch) (versions []uint64, er
 // For a Bulk batch it also blocks until the regions have had room for every row, which may take
 // minutes. If that wait fails after some rows have been sent, the error is the receipt's.
 func (p *Publisher) Submit(ctx context.Context, b Batch) (*Receipt, error) {
+	at := p.order.take(catalog.Recorded(b.Table), b.Bulk, len(p.lanes))
+	defer p.order.release(at)
 	if b.Bulk && !b.Paced {
-		return p.submitPaced(ctx, b)
+		return p.submitPaced(ctx, b, at)
 	}
-	return p.submit(ctx, b)
+	return p.submit(ctx, b, at)
 }
 
-func (p *Publisher) submit(ctx context.Context, b Batch) (*Receipt, error) {
+func (p *Publisher) submit(ctx context.Context, b Batch, at *place) (*Receipt, error) {
 	pieces, used, areIntact, err := p.cut(ctx, b)
 	if err != nil {
 		return nil, err
@@ -177,11 +181,12 @@ func (p *Publisher) submit(ctx context.Context, b Batch) (*Receipt, error) {
 	if !areIntact() || b.sum != 0 && b.sum != b.checksum() {
 		return nil, errOwnCopyDamaged
 	}
+	at.awaitTurn(ctx)
 	submitted, unsent := newSubmission(ctx, len(pieces), p.lanes), make(offers, 0, len(pieces))
 	defer unsent.flush()
-	for i, piece := range pieces {
+	for i := range pieces {
 		receipt.parts[i].batch = submitted
-		p.lanes[piece.Group].push(receipt.parts[i], &unsent)
+		p.lanes[pieces[i].Group].push(receipt.parts[i], at.passageOf(&pieces[i], &receipt.leftOut), &unsent)
 	}
 	return receipt, nil
 }

@@ -102,12 +102,12 @@ func (o *offers) flush() {
 }
 
 // push queues a part once there is room, or else finishes it with an error. The caller must flush unsent afterwards.
-func (l *lane) push(p *part, unsent *offers) {
+func (l *lane) push(p *part, way *passage, unsent *offers) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	p.lane = l
 	mayEnter := func() bool {
-		if l.closed || l.hasRoom() || p.takeAllowance(l.allowance) {
+		if l.closed || way.isClear() && (l.hasRoom() || p.takeAllowance(l.allowance)) {
 			return true
 		}
 		unsent.flush() // the parts for other nodes need not wait for this one
@@ -119,6 +119,10 @@ func (l *lane) push(p *part, unsent *offers) {
 	case l.closed:
 		p.finish(nil, errClosed)
 	default:
+		if err := way.enter(p); err != nil {
+			p.finish(nil, err)
+			return
+		}
 		l.add(p)
 		if l.offer() {
 			*unsent = append(*unsent, l.call)

@@ -17,6 +17,8 @@ type Receipt struct {
 	pieces []batch.Part
 	// parts has, for each of pieces, the request that carries it.
 	parts []*part
+	// leftOut has the rows that are in none of pieces, since a later batch has published them.
+	leftOut []replacedRow
 	// cutShort is why the rest of a Bulk batch was never queued, or nil.
 	cutShort error
 }
@@ -31,6 +33,19 @@ func (r *Receipt) add(some *Receipt, first int) {
 		r.pieces = append(r.pieces, piece)
 	}
 	r.parts = append(r.parts, some.parts...)
+	for _, row := range some.leftOut {
+		row.place += first
+		r.leftOut = append(r.leftOut, row)
+	}
+}
+
+// versionsOfLeftOut returns a version for each row, of which only those of the rows that were left out are set, and their places.
+func (r *Receipt) versionsOfLeftOut() (versions []uint64, places []int) {
+	versions = make([]uint64, r.rows)
+	for _, row := range r.leftOut {
+		versions[row.place], places = row.version, append(places, row.place)
+	}
+	return versions, places
 }
 
 // Wait returns a version for each of the batch's IDs and then each of its
@@ -41,7 +56,7 @@ func (r *Receipt) add(some *Receipt, first int) {
 // In a table whose precision is not exact, or that has a ttl, a row that already had the bytes usually
 // sent keeps its older version, and that is the one returned.
 func (r *Receipt) Wait() (versions []uint64, err error) {
-	versions = make([]uint64, r.rows)
+	versions, _ = r.versionsOfLeftOut()
 	var refused []refusedRow
 	for i, piece := range r.pieces {
 		answer, failure := r.parts[i].wait()
@@ -61,7 +76,10 @@ func (r *Receipt) Wait() (versions []uint64, err error) {
 // It leaves out the rows that fail, and ends when no more can come. Wait then has any error.
 func (r *Receipt) Acknowledged() iter.Seq2[[]int, []uint64] {
 	return func(yield func(places []int, versions []uint64) bool) {
-		versions, places := make([]uint64, r.rows), []int(nil)
+		versions, places := r.versionsOfLeftOut()
+		if len(places) > 0 && !yield(places, versions) {
+			return
+		}
 		// A Bulk batch may have been submitted bit by bit, and each submission numbers its own parts.
 		for first, seen := 0, 0; first < len(r.parts); {
 			submitted := r.parts[first].batch
@@ -103,6 +121,9 @@ func (r *Receipt) AppendValues(dst []byte) []byte {
 			value := piece.Value(i)
 			copy(dst[start+piece.Rows[i]*len(value):], value)
 		}
+	}
+	for _, row := range r.leftOut {
+		copy(dst[start+row.place*len(row.value):], row.value)
 	}
 	return dst
 }

@@ -69,7 +69,7 @@ func TestLanesAgreeOnWhichBatchesToPassOver(t *testing.T) {
 			b.timeout, b.deadline = 10*time.Hour, leader.Now()+(hours+1)*time.Hour
 			for number, l := range lanes {
 				p := &part{ctx: t.Context(), rows: &freshetv1.Rows{}, batch: b, number: number}
-				if l.push(p, &offers{}); hours == 0 {
+				if l.push(p, nil, &offers{}); hours == 0 {
 					oldest = append(oldest, p)
 				}
 			}

@@ -7,14 +7,10 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
-// Each refusal ends the group's stream, and the publisher pauses for up to 200 ms before it opens the next.
+// Each refusal ends the group's stream. A publisher that paused before it opened the next would get seven a second.
 func TestEveryOpenCallGetsItsRefusal(t *testing.T) {
-	if knownbug.StillFails(t, "timed out before their refusal") {
-		return
-	}
 	c := start(t, withUserLimits("max_norm: 100"))
 	publisher := c.publisher("trainer")
 	c.publishNorm(publisher, 7, 8, 10)

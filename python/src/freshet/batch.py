@@ -89,6 +89,14 @@ class Batch:
         for turn in itertools.zip_longest(*parts):
             yield from self._pack_together([part for part in turn if part])
 
+    def pack_rows(self, rows: Positions) -> PackedRows:
+        """Packs rows of one group, of which there may be none."""
+        return self._pack_together([(0, rows)])[0][2] if len(rows) else self._packed()
+
+    def _packed(self, **columns: memoryview) -> PackedRows:
+        names_release = not self.table.by_default
+        return PackedRows.of(self.table.name, bulk=self.bulk, paced=self.paced, names_release=names_release, **columns)
+
     def _pack_together(self, parts: list[tuple[int, Positions]]) -> list[tuple[int, Positions, PackedRows]]:
         """Makes one copy of the rows, of which each part is a slice.
 
@@ -103,10 +111,7 @@ class Batch:
         packed, start = [], 0
         for group, rows in parts:
             slices = {name: column[start : start + len(rows)].data.cast("B") for name, column in columns.items()}
-            part = PackedRows.of(
-                self.table.name, bulk=self.bulk, paced=self.paced, names_release=not self.table.by_default, **slices
-            )
-            packed.append((group, rows, part))
+            packed.append((group, rows, self._packed(**slices)))
             start += len(rows)
         if self.parities is None or not np.array_equal(self.parities.take(order), _parities(ids, values)):
             raise FreshetError(

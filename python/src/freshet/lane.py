@@ -11,8 +11,11 @@ import queue
 import threading
 import time
 from collections.abc import Callable
+from typing import Protocol
 
 import grpc
+import numpy as np
+from numpy.typing import NDArray
 
 from freshet import window
 from freshet.answers import acknowledgement_intact
@@ -76,6 +79,9 @@ class Answer:
     def is_acknowledged(self) -> bool:
         return isinstance(self._outcome, PublishToGroupResponse)
 
+    def has_failed(self) -> bool:
+        return isinstance(self._outcome, Exception)
+
     def has_outcome(self, timeout: float | None) -> bool:
         return self._await_outcome(timeout) is not None
 
@@ -131,6 +137,11 @@ class Part:
         #: The same without the newest copy, and when that was sent.
         self.earlier_expired_at = self.sent_at = -math.inf
         self.answer = Answer()
+        #: If it has left rows out: for each that it had at first, a later batch's version, or 0 if it is sent.
+        self.replaced: NDArray[np.uint64] | None = None
+
+    def leave_out(self, replaced: NDArray[np.uint64], rest: PackedRows) -> None:
+        self.replaced, self.rows, self.size = replaced, rest, rest.size
 
     def intact(self) -> bool:
         """Whether it still passes its checksums."""
@@ -157,6 +168,22 @@ class _Cancellation(Part):
 
     def unwanted(self) -> None:
         return None
+
+
+class Passage(Protocol):
+    """Decides, under a lane's lock, when a part may enter and with which rows. See order.py."""
+
+    def is_clear(self) -> bool: ...
+
+    def enter(self, part: Part) -> None: ...
+
+
+def versions_in(answer: PublishToGroupResponse, count: int) -> NDArray[np.uint64]:
+    """The version of each of a part's rows, with 0 for one that a full origin has refused."""
+    versions = np.full(count, answer.version, np.uint64)
+    if answer.unchanged:
+        versions[list(answer.unchanged)] = np.array(answer.unchanged_versions, np.uint64)
+    return versions
 
 
 def seconds_until(deadline: float) -> float | None:
@@ -199,11 +226,11 @@ class Lane:
         #: Why the origin was last unavailable, unless it has acknowledged a part since.
         self.unavailable: str | None = None
 
-    def push(self, part: Part, *, may_overflow: bool = False) -> None:
+    def push(self, part: Part, *, may_overflow: bool = False, passage: Passage | None = None) -> None:
         """Queues a part once there is room, or else fails it. It may wait behind a full window only if it says so."""
         part.answer.lane = self
         with self._changed:
-            while not self._closed and not self._make_room(part, may_overflow) and not part.unwanted():
+            while not self._closed and not self._may_enter(part, may_overflow, passage) and not part.unwanted():
                 expiries = [other.deadline for other in self._parts if other.deadline > time.monotonic()]
                 self._changed.wait(seconds_until(min([part.deadline, *expiries])))
             if self._closed:
@@ -211,6 +238,8 @@ class Lane:
             elif reason := part.unwanted():  # Under the lock, so no part that was withdrawn follows a later one.
                 part.answer.set_exception(reason)
             else:
+                if passage:
+                    passage.enter(part)
                 if part.rows:
                     assert part.stamp is not None
                     self._sequence += 1
@@ -284,6 +313,13 @@ class Lane:
             if held > window.BYTES or self._sequence - first.sequence >= window.SEQUENCES:
                 return held
         return 0
+
+    def _may_enter(self, part: Part, may_overflow: bool, passage: Passage | None) -> bool:
+        if passage and not passage.is_clear():
+            self._drop_expired()  # It may be waiting for the outcome of one of those.
+            if not passage.is_clear():
+                return False
+        return self._make_room(part, may_overflow)
 
     def _make_room(self, part: Part, may_overflow: bool) -> bool:
         if self._fits_in_window() or (may_overflow and self._overflow_of_all() + part.size < window.OVERFLOW_BYTES):
@@ -367,6 +403,7 @@ class Lane:
         with self._changed:
             if call is not self.call:
                 return
+            waiting = len(self._parts)
             if error:
                 self._take_error(error)
             now = time.monotonic()
@@ -377,7 +414,10 @@ class Lane:
             overloaded = error is not None and error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
             # A leader has waited for its log before it says this, and expects the part again at once.
             overtaken = error is not None and _is_overtaken(error)
-            self._retry_at = now if overtaken else now + self._backoff.pause(now, overloaded=overloaded)
+            has_progressed = len(self._parts) < waiting  # A part has its refusal.
+            self._retry_at = (
+                now if overtaken or has_progressed else now + self._backoff.pause(now, overloaded=overloaded)
+            )
             self.call = None
             self._sent = 0
             self._owed_since = math.inf

@@ -26,6 +26,7 @@ from freshet.lag_reporter import LagReporter
 from freshet.lane import Answer, Part, seconds_until
 from freshet.leaders import Leaders
 from freshet.node import ClusterPin, Node, SilentError, describe, shuffled
+from freshet.order import Passage, Place
 from freshet.origin import OriginReader
 from freshet.owner import Owner
 from freshet.packed_rows import PackedRows
@@ -56,7 +57,8 @@ class Publisher:
     replaces, and trainers that work side by side different names.
 
     It retries through failures and changes of leader, for timeout seconds in each call or without end for None.
-    Each batch takes effect at most once, and batches take effect in the order in which they were submitted.
+    Each batch takes effect at most once, and a table's batches take effect in the order in which their calls began.
+    None waits for an earlier bulk batch, which leaves out what later ones have published, and returns their versions.
     One that has raised an error may have been published, but never over a publish of any writer that begins later.
     """
 
@@ -77,8 +79,7 @@ class Publisher:
         self.release = release or model or BASE
         self._owner = Owner()
         self._shelter = OrderedShelter()
-        # For each bulk batch that is being queued: its thread, and what signals' handlers have submitted there since.
-        self._overtaken: dict[Receipt, tuple[int, list[Batch]]] = {}
+        self._places: list[Place] = []
         # tls gains authentication and encryption. It is off by default only because it needs certificates. Give it,
         # or set FRESHET_TLS, whenever the nodes have theirs. For what it costs, see journal/tls-within-the-budget.md.
         self._tls, self._credentials = tls, Credentials(tls)
@@ -151,7 +152,8 @@ class Publisher:
         self, table: str, ids: Array, weights: Array, *, importance: Array | None = None, bulk: bool = False
     ) -> NDArray[np.uint64]:
         """Submits rows, waits for them, and returns their versions."""
-        return self._submit(self.round(table, ids, weights, importance=importance, bulk=bulk), Receipt.wait)
+        make = partial(self.round, table, ids, weights, importance=importance, bulk=bulk)
+        return self._submit(table, make, Receipt.wait, is_load=bulk)
 
     # bulk keeps a load from coarsening the grid of `precision: auto`; that gain was not measured. It is off by
     # default because auto must count ordinary training. Turn it on for any other load. See
@@ -173,7 +175,8 @@ class Publisher:
         wait for those that are slow. Beyond that it blocks, which is how an overloaded origin slows a trainer.
         An interrupt gives up the batch, as in Receipt.wait.
         """
-        return self.submit_batch(self.round(table, ids, weights, importance=importance, bulk=bulk))
+        make = partial(self.round, table, ids, weights, importance=importance, bulk=bulk)
+        return self._submit(table, make, lambda receipt: receipt, is_load=bulk)
 
     def round(
         self,
@@ -194,64 +197,63 @@ class Publisher:
 
     def delete(self, table: str, ids: Array) -> NDArray[np.uint64]:
         """Deletes rows, and returns the versions from which they do not exist."""
-        return self._submit(Batch.deleting(self.table(table), ids), Receipt.wait)
+        return self._submit(table, lambda: Batch.deleting(self.table(table), ids), Receipt.wait, is_load=False)
 
     def submit_batch(self, batch: Batch) -> Receipt:
         """Queues rows that are already checked and rounded. A retry sends the same bytes, even on a new grid."""
-        return self._submit(batch, lambda receipt: receipt)
+        name = batch.table.name if "@" in batch.table.name else f"{batch.table.name}@{BASE}"
+        return self._submit(name, lambda: batch, lambda receipt: receipt, is_load=batch.bulk)
 
-    def _submit(self, batch: Batch, finish: Callable[[Receipt], _T]) -> _T:
-        """Queues a batch, and calls finish. An exception at any line of either comes only once nothing can land."""
+    def _submit(self, table: str, make: Callable[[], Batch], finish: Callable[[Receipt], _T], *, is_load: bool) -> _T:
+        """Makes a batch, queues it, and calls finish. An exception at any line comes only once nothing can land."""
         self._owner.check("Publisher")
-        deadline = self._deadline()
-        if batch.paced and batch.table.by_default and self._began_live:
-            batch = replace(batch, table=replace(batch.table, by_default=False))
-        for thread, later in list(self._overtaken.values()):
-            if thread == threading.get_ident():
-                later.append(batch)
-        receipt = Receipt(batch, deadline)
+        place, receipt = Place(self._places, name_in(self.release, table), is_load=is_load), None
         try:
+            place.take()
+            batch, deadline = make(), self._deadline()
+            if batch.paced and batch.table.by_default and self._began_live:
+                batch = replace(batch, table=replace(batch.table, by_default=False))
+            receipt = Receipt(batch, deadline)
             if batch.bulk and not batch.paced:
-                self._queue_paced(batch, receipt)
+                self._queue_paced(batch, receipt, place)
             else:
-                self._shelter.run(partial(self._queue, batch, 0, receipt, deadline))
+                self._shelter.run(partial(self._queue, batch, 0, receipt, place))
+            place.release()
             return finish(receipt)
         except BaseException:
-            receipt._give_up()
+            try:
+                if receipt:
+                    receipt._give_up()
+            finally:
+                place.release()
             raise
 
-    def _queue(self, batch: Batch, first: int, receipt: Receipt, deadline: float) -> None:
+    def _queue(self, batch: Batch, first: int, receipt: Receipt, place: Place) -> None:
         """Queues the receipt's rows from first on."""
+        deadline = receipt._deadline
+        place.await_turn(deadline)
         turn = Turn(deadline)
         for group, rows, packed in batch.pack(self._partitions, len(self._lanes)):
             part = Part(self._stamp, packed, deadline, batch.withdrawn, turn)
             # A load's rows would use the room that is kept for training, and cross the links long after their grant.
-            receipt._push(self._lanes[group], part, rows + first if first else rows, may_overflow=not batch.bulk)
+            receipt._push(
+                self._lanes[group],
+                part,
+                rows + first if first else rows,
+                may_overflow=not batch.bulk,
+                passage=Passage(place, group, batch, rows),
+            )
 
-    def _queue_paced(self, batch: Batch, receipt: Receipt) -> None:
+    def _queue_paced(self, batch: Batch, receipt: Receipt, place: Place) -> None:
         """Queues each part once the regions have room for it. The waits for room do not count against the timeout."""
-        later: list[Batch] = []
         load = secrets.randbits(64)  # Each batch has its own, since one that begins in an empty cluster is never paced.
-
-        def queue(part: Batch, first: int) -> None:
-            if any(other.table.name == part.table.name and np.isin(part.ids, other.ids).any() for other in later):
-                raise FreshetError(
-                    "a signal's handler has published rows that this bulk batch had yet to send, so the batch stops "
-                    f"after {first} rows: publish the rest again if you still want it"
-                )
-            self._queue(replace(part, paced=True), first, receipt, receipt._deadline)
-
-        try:
-            self._overtaken[receipt] = threading.get_ident(), later
-            done = 0
-            for part in parts_with_room(batch, lambda request: self._reserve(load, request, self._deadline())):
-                receipt._deadline = self._deadline()
-                self._shelter.run(partial(queue, part, done))
-                done += len(part.ids)
-                if done < len(batch.ids):
-                    receipt._wait_for_new_parts()  # A refusal must not wait for the room that the rest would need.
-        finally:
-            self._overtaken.pop(receipt, None)
+        done = 0
+        for part in parts_with_room(batch, lambda request: self._reserve(load, request, self._deadline())):
+            receipt._deadline = self._deadline()
+            self._shelter.run(partial(self._queue, replace(part, paced=True), done, receipt, place))
+            done += len(part.ids)
+            if done < len(batch.ids):
+                receipt._wait_for_new_parts()  # A refusal must not wait for the room that the rest would need.
         sheltered(partial(self._end_load, load, receipt._deadline))
 
     def _end_load(self, load: int, deadline: float) -> None:

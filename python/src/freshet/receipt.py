@@ -9,7 +9,7 @@ from freshet.answers import acknowledgement_intact
 from freshet.arrays import Positions
 from freshet.batch import Batch
 from freshet.errors import CapacityError, FreshetError
-from freshet.lane import Lane, Part, seconds_until
+from freshet.lane import Lane, Part, Passage, seconds_until, versions_in
 from freshet.owner import Owner
 from freshet.shelter import sheltered
 
@@ -72,9 +72,10 @@ class Receipt:
         versions = np.zeros(len(self._ids), np.uint64)
         for _, part, rows in parts:
             answer = part.answer.result(0)
-            versions[rows] = answer.version
-            if answer.unchanged:
-                versions[rows[list(answer.unchanged)]] = np.array(answer.unchanged_versions, np.uint64)
+            if part.replaced is not None:
+                versions[rows] = part.replaced
+                rows = rows[part.replaced == 0]
+            versions[rows] = versions_in(answer, len(rows)) if answer.unchanged else answer.version
             if not acknowledgement_intact(answer):  # It passed as it arrived, but may have waited long since.
                 raise FreshetError("the versions of published rows were damaged in memory: publish them again")
         return versions
@@ -85,11 +86,13 @@ class Receipt:
             part.answer.result(seconds_until(self._deadline))
         self._awaited = len(self._parts)
 
-    def _push(self, lane: Lane, part: Part, rows: Positions, *, may_overflow: bool = False) -> None:
+    def _push(
+        self, lane: Lane, part: Part, rows: Positions, *, may_overflow: bool = False, passage: Passage | None = None
+    ) -> None:
         self._parts.append((lane, part, rows))
         if self._is_given_up:  # Read after the part is listed, so either this or _expire ends it.
             part.deadline = time.monotonic()
-        lane.push(part, may_overflow=may_overflow)
+        lane.push(part, may_overflow=may_overflow, passage=passage)
 
     def _give_up(self) -> None:
         """Returns once no part can land any more. Further interrupts do not shorten that wait, which is bounded."""

@@ -16,7 +16,7 @@ import numpy as np
 import pytest
 
 import freshet.lane
-from freshet import Batch, FencedError, FreshetError, Publisher, Reader, Receipt
+from freshet import Batch, FencedError, Publisher, Reader, Receipt
 from freshet.direct import Pool
 from freshet.lane import Part
 from freshet.node import Node
@@ -182,7 +182,7 @@ def test_the_rest_of_a_bulk_batch_does_not_land_over_a_handlers_publish(publishe
         yield batch.some_rows(slice(50, 100))
 
     monkeypatch.setattr("freshet.publisher.parts_with_room", halves)
-    with pytest.raises(FreshetError, match="handler") if id == 99 else contextlib.nullcontext():
-        publisher.publish("users", np.arange(100), weights, bulk=True)
-    assert final
+    versions = publisher.publish("users", np.arange(100), weights, bulk=True)
+    assert versions.all()
+    assert (final[0] in versions) == (id == 99)
     assert publisher._read(publisher.table("users"), id, lambda: True) is None

@@ -1,0 +1,111 @@
+package client
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/larkfeed/freshet/internal/publishing/batch"
+)
+
+// overtaken is what later batches have queued for one group since a load began. order.go has the rule.
+type overtaken struct {
+	// pending has their parts that have neither an answer nor an error yet.
+	pending []overtaker
+	// versions has, by id, those of the rows that they have published.
+	versions map[uint64]uint64
+}
+
+type overtaker struct {
+	// ids are those of the part's writes, and then of its deletes.
+	ids  []uint64
+	part *part
+}
+
+// replacedRow is one that a load has left out. It counts as published, and as replaced at once under that version.
+type replacedRow struct {
+	place   int
+	value   []byte
+	version uint64
+}
+
+func (o *overtaken) note(ids []uint64, p *part) {
+	o.settle()
+	o.pending = append(o.pending, overtaker{ids, p})
+}
+
+// settle takes in the outcomes of the parts that have finished.
+func (o *overtaken) settle() {
+	o.pending = slices.DeleteFunc(o.pending, func(later overtaker) bool {
+		if later.part.answer != nil {
+			o.notePublished(later)
+		}
+		return later.part.answer != nil || later.part.err != nil
+	})
+}
+
+// notePublished passes over the rows that a full origin has refused, and over an answer that is damaged.
+func (o *overtaken) notePublished(later overtaker) {
+	whole := batch.Part{Batch: batch.Batch{IDs: later.ids}, Rows: make([]int, len(later.ids))}
+	for i := range whole.Rows {
+		whole.Rows[i] = i
+	}
+	versions := make([]uint64, len(later.ids))
+	if whole.PlaceVersions(versions, later.part.answer) != nil {
+		return
+	}
+	if o.versions == nil {
+		o.versions = map[uint64]uint64{}
+	}
+	for i, version := range versions {
+		if version != batch.Refused {
+			o.versions[later.ids[i]] = version
+		}
+	}
+}
+
+// leavesOpen reports whether a pending part has one of the ids that no later batch has published yet.
+func (o *overtaken) leavesOpen(ids map[uint64]bool) bool {
+	isOpen := func(id uint64) bool { return ids[id] && o.versions[id] == 0 }
+	return slices.ContainsFunc(o.pending, func(later overtaker) bool { return slices.ContainsFunc(later.ids, isOpen) })
+}
+
+// leaveOut takes the rows that have one of the versions out of the piece, and out of its part.
+func (g *passage) leaveOut(versions map[uint64]uint64, p *part) error {
+	whole := *g.piece
+	isReplaced := func(id uint64) bool { return versions[id] != 0 }
+	if !slices.ContainsFunc(whole.IDs, isReplaced) && !slices.ContainsFunc(whole.Deletes, isReplaced) {
+		return nil
+	}
+	rest := whole
+	rest.Rows, rest.IDs, rest.Values, rest.Importance, rest.Deletes = nil, nil, nil, nil, nil
+	var kept []int
+	for i, place := range whole.Rows {
+		id, isWrite := whole.ID(i), i < len(whole.IDs)
+		var value []byte
+		if isWrite {
+			value = whole.Value(i)
+		}
+		switch {
+		case isReplaced(id):
+			*g.leftOut = append(*g.leftOut, replacedRow{place, bytes.Clone(value), versions[id]})
+			continue
+		case !isWrite:
+			rest.Deletes = append(rest.Deletes, id)
+		case len(whole.Importance) > 0:
+			rest.Importance = append(rest.Importance, whole.Importance[i])
+			fallthrough
+		default:
+			rest.IDs, rest.Values = append(rest.IDs, id), append(rest.Values, value...)
+		}
+		rest.Rows, kept = append(rest.Rows, place), append(kept, i)
+	}
+	rows := rest.ToRows(p.rows.Table)
+	rows.NamesRelease = p.rows.NamesRelease
+	// In this order, one checksum or the other covers the rows at every moment.
+	isIntact := batch.Part{Batch: rest.Batch, Rows: kept}.Matches(whole.Batch) && batch.Intact(p.rows)
+	*g.piece, p.rows = rest, rows
+	if !isIntact {
+		return errOwnCopyDamaged
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+"""Keeps a publisher's batches in the order in which they began.
+
+A lane keeps its parts in order, but a large or paced batch enters its lanes bit by bit. So that the rest of it cannot
+land over a batch that began later, each batch takes a place among those of its table before any work is done on it.
+
+- A batch waits until the earlier ones have been queued, unless they give way.
+- One that gives way leaves out the rows that a later batch has published meanwhile. It sends those for which the later
+  batch has failed.
+
+A load gives way, since it may take hours. So does a batch that is interrupted by a handler which publishes.
+Nothing here takes a lock on the caller's thread, since such a handler would wait for it for ever.
+"""
+
+import contextlib
+import queue
+import threading
+
+import numpy as np
+from numpy.typing import NDArray
+
+from freshet.arrays import Ids, Positions
+from freshet.batch import Batch
+from freshet.lane import Answer, Part, seconds_until, versions_in
+
+
+class Place:
+    """That of one batch. places has all of a publisher's that are open, with the earliest first."""
+
+    def __init__(self, places: list["Place"], table: str, *, is_load: bool) -> None:
+        self._places, self._table = places, table
+        self._thread = threading.get_ident()
+        self._earlier: list[Place] = []
+        self._gives_way, self._is_released = is_load, False
+        #: It gets a token once later batches may go on. Each waiter puts that back.
+        self._gate: queue.SimpleQueue[None] = queue.SimpleQueue()
+        #: By group. Each is under the lock of that group's lane.
+        self._overtaken: dict[int, _Overtaken] = {}
+
+    def take(self) -> None:
+        self._places.append(self)
+        places = list(self._places)
+        for other in places[: places.index(self)]:
+            if other._thread == self._thread:  # It cannot go on before this call has returned.
+                other._gives_way = True
+                other._gate.put(None)
+            if other._table == self._table:
+                self._earlier.append(other)
+
+    def release(self) -> None:
+        """Says that the batch will queue nothing more. It may be called again."""
+        self._is_released = True
+        with contextlib.suppress(ValueError):
+            self._places.remove(self)
+        self._gate.put(None)
+        self._earlier = []
+
+    def await_turn(self, deadline: float) -> None:
+        """Returns once all that are ahead give way, or at the deadline, after which no lane takes the batch's parts."""
+        for other in self._earlier:
+            if not other._gives_way and not other._is_released:
+                with contextlib.suppress(queue.Empty):
+                    other._gate.put(other._gate.get(timeout=seconds_until(deadline)))
+        self._earlier = [other for other in self._earlier if not other._is_released]
+
+
+class Passage:
+    """Takes one part of a batch into its lane. It is a lane.Passage."""
+
+    def __init__(self, place: Place, group: int, batch: Batch, rows: Positions) -> None:
+        self._place, self._group, self._batch, self._rows = place, group, batch, rows
+
+    def is_clear(self) -> bool:
+        """Whether it is known of each of the part's rows if a later batch has published it."""
+        later = self._place._overtaken.get(self._group)
+        return later is None or not later.leaves_open(self._batch.ids[self._rows])
+
+    def enter(self, part: Part) -> None:
+        later, earlier = self._place._overtaken.get(self._group), self._place._earlier
+        if later is None and not earlier:
+            return
+        ids = self._batch.ids[self._rows]
+        if later is not None and (replaced := later.versions_of(ids)).any():
+            kept = np.flatnonzero(replaced == 0)
+            part.leave_out(replaced, self._batch.pack_rows(self._rows[kept]))
+            ids = ids[kept]
+        for other in earlier:
+            other._overtaken.setdefault(self._group, _Overtaken()).note(ids, part.answer)
+
+
+class _Overtaken:
+    """What later batches have queued for one group since a batch began."""
+
+    def __init__(self) -> None:
+        #: Their parts that had no outcome when they were last looked at.
+        self._pending: list[tuple[Ids, Answer]] = []
+        #: By id, the versions of the rows that they have published.
+        self._versions: dict[int, int] = {}
+
+    def note(self, ids: Ids, answer: Answer) -> None:
+        self._settle()
+        self._pending.append((ids, answer))
+
+    def versions_of(self, ids: Ids) -> NDArray[np.uint64]:
+        """It has 0 for a row that no later batch has published."""
+        return np.array([self._versions.get(each, 0) for each in ids.tolist()], np.uint64)
+
+    def leaves_open(self, ids: Ids) -> bool:
+        """Whether a pending part has one of the ids that no later batch has published yet."""
+        self._settle()
+        if not self._pending:
+            return False
+        shared = np.intersect1d(ids, np.concatenate([theirs for theirs, _ in self._pending]))
+        return not self.versions_of(shared).all()
+
+    def _settle(self) -> None:
+        pending, self._pending = self._pending, []
+        for ids, answer in pending:
+            if answer.is_acknowledged():
+                versions = versions_in(answer.result(0), len(ids))
+                is_taken = versions != 0  # A full origin may have refused some.
+                self._versions.update(zip(ids[is_taken].tolist(), versions[is_taken].tolist(), strict=True))
+            elif not answer.has_failed():
+                self._pending.append((ids, answer))

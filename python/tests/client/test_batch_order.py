@@ -1,0 +1,111 @@
+"""A table's batches take effect in the order in which their calls began, however long one takes to be queued."""
+
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from freshet import GuardError, Publisher
+from freshet.local import Cluster
+
+IDS = np.arange(1000)
+
+
+def rows(ids, value):
+    return np.full((len(ids), 8), value, np.float32)
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with Cluster(
+        [{"name": name, "format": "fp32", "dimension": 8, "max_norm": 100} for name in ("users", "items")]
+    ) as c:
+        yield c
+
+
+def values_at_the_origin(publisher):
+    values = publisher._origin(lambda: True).read(publisher.table("users"), IDS.astype(np.uint64))
+    return [np.frombuffer(each, np.float32)[0] if each else None for each in values]
+
+
+def hold_the_first_rounding(monkeypatch, hold):
+    real = Publisher.round
+
+    def slow_round(*arguments, **options):
+        monkeypatch.setattr(Publisher, "round", real)
+        hold()
+        return real(*arguments, **options)
+
+    monkeypatch.setattr(Publisher, "round", slow_round)
+
+
+def test_a_load_leaves_out_what_later_batches_have_published_and_sends_what_they_failed_to(publisher, monkeypatch):
+    later = []
+
+    def publish_on_another_thread():
+        with ThreadPoolExecutor() as pool:
+            pool.submit(publisher.delete, "users", IDS[:100]).result()
+            later.append(pool.submit(publisher.submit, "users", IDS[100:200], rows(IDS[100:200], 60000)).result())
+            later.append(pool.submit(publisher.submit, "users", IDS[800:], rows(IDS[800:], 3)).result())
+
+    hold_the_first_rounding(monkeypatch, publish_on_another_thread)
+    versions = publisher.publish("users", IDS, rows(IDS, 2), bulk=True)
+    with pytest.raises(GuardError):
+        later[0].wait()
+    assert values_at_the_origin(publisher) == [None] * 100 + [2] * 700 + [3] * 200
+    assert versions.all()
+    assert np.array_equal(versions[800:], later[1].wait())
+
+
+def test_a_batch_waits_for_an_earlier_one_of_its_table_and_for_no_other(publisher, monkeypatch):
+    has_begun, may_go_on = threading.Event(), threading.Event()
+    hold_the_first_rounding(monkeypatch, lambda: (has_begun.set(), may_go_on.wait()))
+    with ThreadPoolExecutor() as pool:
+        earlier = pool.submit(publisher.publish, "users", IDS, rows(IDS, 1))
+        has_begun.wait()
+        later = pool.submit(publisher.publish, "users@base", IDS, rows(IDS, 2))
+        for _ in range(5):
+            publisher.publish("items", IDS, rows(IDS, 1))
+        may_go_on.set()
+        assert (earlier.result() < later.result()).all()
+    assert values_at_the_origin(publisher) == [2] * 1000
+
+
+def test_a_batch_gives_way_to_a_handler_that_interrupts_it_and_to_those_that_wait_for_it(publisher, monkeypatch):
+    waiting = []
+
+    def interrupt():
+        waiting.append(pool.submit(publisher.publish, "users", IDS[:600], rows(IDS[:600], 2)))
+        while len(publisher._places) < 2:
+            time.sleep(0.001)
+        signal.raise_signal(signal.SIGUSR1)
+
+    before = signal.signal(signal.SIGUSR1, lambda *_: publisher.publish("users", IDS[500:], rows(IDS[500:], 3)))
+    hold_the_first_rounding(monkeypatch, interrupt)
+    try:
+        with ThreadPoolExecutor() as pool:
+            assert publisher.publish("users", IDS, rows(IDS, 1)).all()
+            waiting[0].result()
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+    assert values_at_the_origin(publisher) == [2] * 500 + [3] * 500
+
+
+def test_a_batch_that_fails_its_checks_holds_up_no_other(publisher):
+    with pytest.raises(ValueError, match="appears twice"):
+        publisher.publish("users", [1, 1], rows([1, 1], 1))
+    with ThreadPoolExecutor() as pool:
+        assert pool.submit(publisher.publish, "users", IDS, rows(IDS, 1)).result().all()
+
+
+def test_a_lane_goes_on_at_once_after_a_refusal(publisher, monkeypatch):
+    publisher.publish("users", [7], rows([7], 1))
+    monkeypatch.setattr("freshet.lane.Backoff.pause", lambda *_, **__: 3600)
+    receipts = [publisher.submit("users", [7], rows([7], 60000)) for _ in range(20)]
+    assert publisher.publish("users", [7], rows([7], 2)).all()
+    for receipt in receipts:
+        with pytest.raises(GuardError):
+            receipt.wait()
