@@ -16,6 +16,8 @@ type Buffers struct {
 	Found    []bool
 	// Answered is false for a row that no host answered for. It may be nil, if an error is all that the caller wants to know.
 	Answered []bool
+	// Validity gets that of the stalest row, for a caller that hands the rows on later. It may be nil.
+	Validity *Validity
 }
 
 // LookupInto is [Reader.LookupMany] into memory that the caller has, which need not be cleared first. It does not take dense tables.
@@ -41,7 +43,21 @@ func (r *Reader) LookupInto(ctx context.Context, queries []Query, into Buffers) 
 			into.Answered[i] = l.has(i)
 		}
 	}
+	if into.Validity != nil {
+		*into.Validity = l.validity()
+	}
 	return err
+}
+
+// validity returns that of the stalest answer which some row still has.
+func (l *lookup) validity() (shortest Validity) {
+	for _, r := range l.answered {
+		isKept := func(i int) bool { return l.sources[i] == r }
+		if r.answer.validity.endsBefore(shortest) && slices.ContainsFunc(r.positions, isKept) {
+			shortest = r.answer.validity
+		}
+	}
+	return shortest
 }
 
 // lendTo gives each query its part of the columns, unless they are too short.

@@ -131,7 +131,7 @@ type question struct {
 // hostAnswer is a host's answer, which fits its question and has passed its checksum.
 type hostAnswer struct {
 	*freshetv1.LookupManyResponse
-	validity validity
+	validity Validity
 	// call has the memory of the values. It is nil after gRPC.
 	call *direct.Call
 }

@@ -30,7 +30,7 @@ type Rows struct {
 	// knownVersion is the one up to which the caller wants no layer's value.
 	knownVersion uint64
 	// layerValidity is that of the last answer that gave a dense layer. Towers keeps one from request to request.
-	layerValidity validity
+	layerValidity Validity
 	// isLent says that the columns are the caller's, and that there is none of Hosts; see Buffers.
 	isLent bool
 }

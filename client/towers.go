@@ -37,7 +37,7 @@ type Tower struct {
 	value    []byte
 	spans    map[string][2]int64
 	record   tower.Record
-	validity validity
+	validity Validity
 }
 
 // LoadTowers loads a model from the live release, and each refresh follows that. It returns [ErrMisfit] if the release has another model.
@@ -146,10 +146,10 @@ func (t *Towers) load(ctx context.Context, name string, held Tower) (Tower, erro
 		return Tower{}, err
 	case !layer.Found[0]:
 		return Tower{}, fmt.Errorf("the region has no weights of table %s yet: try again once a trainer has published", table.Name)
-	case layer.Versions[0] <= held.Version: // The held weights are at least as new as the host's, and so are good for as long.
-		if layer.layerValidity.until.IsZero() || layer.layerValidity.until.After(held.validity.until) {
-			held.validity = layer.layerValidity
-		}
+	case layer.Versions[0] <= held.Version:
+		// The held weights are at least as new as the host's, and so are good for as long. An earlier answer may have
+		// allowed more, but under a bound that has been lowered since.
+		held.validity = layer.layerValidity
 		return held, nil
 	}
 	spec, value := t.model.towers[name], layer.Value(0)
@@ -200,7 +200,7 @@ func (t *Towers) Reader() *Reader { return t.reader }
 // Check returns an error once any tower may have passed the staleness bound. Call it for each request, after its lookups.
 func (t *Towers) Check() error {
 	for _, loaded := range t.loaded {
-		if loaded.validity.check("") != nil {
+		if loaded.validity.Ended() {
 			return errTowersStale
 		}
 	}

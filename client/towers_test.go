@@ -161,3 +161,19 @@ func TestTowersStayWithTheirReleaseIfAnImportedOneHasAnotherSize(t *testing.T) {
 		}
 	}
 }
+
+func TestARefreshTakesAShorterValidityThanTheTowersHad(t *testing.T) {
+	for name, earlier := range map[string]Validity{"a longer bound": {time.Now().Add(24 * time.Hour)}, "no bound": {}} {
+		towers, _ := loadedTowers(t)
+		loaded := towers.loaded["tower"]
+		loaded.validity = earlier
+		towers.loaded["tower"] = loaded
+		next, err := towers.Refresh(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if until := next.loaded["tower"].validity.until; until.IsZero() || time.Until(until) > time.Hour {
+			t.Errorf("after %s, the tower is good until %v, and its host has just said an hour", name, until)
+		}
+	}
+}

@@ -15,7 +15,7 @@ func TestALookupGivesUpRowsThatExpiredWhileItWaitedForOthers(t *testing.T) {
 	for i, left := range []time.Duration{-time.Second, time.Hour} {
 		answer := hostAnswer{
 			LookupManyResponse: &freshetv1.LookupManyResponse{Values: []byte{1, 1}, Versions: make([]byte, 8), Found: []byte{1}, Host: "host"},
-			validity:           validity{time.Now().Add(left)},
+			validity:           Validity{time.Now().Add(left)},
 		}
 		l.finish(t.Context(), &request{positions: []int{i}, asked: []*server{{}}, answer: answer})
 	}

@@ -4,8 +4,8 @@
  * writes the reason into `error`, which may be NULL. No pointer is kept after a function returns, except by
  * freshet_start. A handle that has ended, or was never given out, is FRESHET_INVALID.
  *
- * The library has threads of its own, which a fork does not copy. In a child that was forked after the library was
- * loaded, every function returns FRESHET_FORKED. Do not unload it with dlclose.
+ * The first call starts threads, which a fork does not copy. In a child that was forked after that call, every function
+ * returns FRESHET_FORKED. Do not unload the library with dlclose.
  */
 #ifndef FRESHET_H
 #define FRESHET_H
@@ -26,7 +26,7 @@ typedef enum {
   FRESHET_INVALID = -3,     /* An argument is wrong. */
   FRESHET_CANCELLED = -4,
   FRESHET_FORKED = -5,
-  FRESHET_INTERNAL = -6     /* A bug in the library, or a pointer to memory that is not mapped. */
+  FRESHET_INTERNAL = -6     /* A bug in the library, a missing file of it, or a pointer to unmapped memory. */
 } freshet_status;
 
 typedef struct { char message[1024]; } freshet_error;
@@ -98,7 +98,8 @@ freshet_status freshet_start(freshet_reader reader, const freshet_query *queries
                              const freshet_buffers *buffers, uint32_t timeout_ms, freshet_call *call,
                              freshet_error *error);
 
-/* Returns the lookup's status, or FRESHET_PENDING after wait_ms, which may be zero. */
+/* Returns the lookup's status, or FRESHET_PENDING after wait_ms, which may be zero. If the rows or the reader's towers
+ * may have passed the staleness bound by now, it returns FRESHET_UNAVAILABLE. */
 freshet_status freshet_wait(freshet_call call, uint32_t wait_ms, freshet_error *error);
 
 /* It returns within about 5 ms. A freshet_wait on another thread returns too. */

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/larkfeed/freshet/client"
@@ -30,6 +31,8 @@ type lookup struct {
 	towers  *client.Towers
 	queries []client.Query
 	into    client.Buffers
+	// validity is that of the rows, once the lookup has run.
+	validity client.Validity
 	// refusal says why no host can be asked.
 	refusal error
 }
@@ -70,6 +73,7 @@ func newLookup(handle C.freshet_reader, first *C.freshet_query, count C.size_t, 
 	if buffers == nil || buffers.rows < rows || buffers.value_bytes < bytes {
 		return nil, invalid("the buffers are too short: give room for %d rows, and for %d bytes of values", rows, bytes)
 	}
+	l.into.Validity = &l.validity
 	var errs [4]error
 	l.into.Values, errs[0] = view[byte]("values", (*byte)(buffers.values), bytes, maxBytes)
 	l.into.Versions, errs[1] = view[uint64]("versions", buffers.versions, rows, maxRows)
@@ -80,22 +84,36 @@ func newLookup(handle C.freshet_reader, first *C.freshet_query, count C.size_t, 
 	return l, cmp.Or(errs[:]...)
 }
 
-// run leaves no row marked as answered that may not be used, whatever the error.
 func (l *lookup) run(ctx context.Context) error {
-	clear(l.into.Found)
-	clear(l.into.Answered)
+	l.withdrawRows()
 	if l.refusal != nil {
 		return l.refusal
 	}
-	err := l.reader.LookupInto(ctx, l.queries, l.into)
-	if l.towers != nil {
-		if expired := l.towers.Check(); expired != nil {
-			clear(l.into.Found)
-			clear(l.into.Answered)
-			return expired
-		}
+	return l.reader.LookupInto(ctx, l.queries, l.into)
+}
+
+// handOver is the last step before the caller gets a lookup's outcome, however long after run that is. It leaves no row
+// marked as answered that may not be used at this moment.
+func (l *lookup) handOver(outcome error) error {
+	if _, isFinal := errors.AsType[statusError](outcome); isFinal { // The caller may use no row anyway.
+		return outcome
 	}
-	return err
+	var stale error
+	if l.towers != nil {
+		stale = l.towers.Check()
+	}
+	if stale == nil && l.validity.Ended() {
+		stale = errRowsStale
+	}
+	if stale != nil {
+		l.withdrawRows()
+	}
+	return cmp.Or(stale, outcome)
+}
+
+func (l *lookup) withdrawRows() {
+	clear(l.into.Found)
+	clear(l.into.Answered)
 }
 
 //export goLookup
@@ -110,16 +128,19 @@ func goLookup(handle C.freshet_reader, queries *C.freshet_query, count C.size_t,
 			return err
 		}
 		defer cancel()
-		return l.run(ctx)
+		return l.handOver(l.run(ctx))
 	})
 }
 
 // call is a lookup in the background.
 type call struct {
+	*lookup
 	cancel context.CancelFunc
-	// done is closed once err is set, and nothing touches the caller's memory any more.
+	// done is closed once the lookup has run, and err is set.
 	done chan struct{}
 	err  error
+	// end is passed after that, by each wait or cancel. Nothing touches the caller's memory once one has passed it.
+	end sync.Once
 }
 
 //export goStart
@@ -137,20 +158,24 @@ func goStart(handle C.freshet_reader, queries *C.freshet_query, count C.size_t, 
 		if err != nil {
 			return err
 		}
-		c := &call{cancel: cancel, done: make(chan struct{})}
+		c := &call{lookup: l, cancel: cancel, done: make(chan struct{})}
 		*out = calls.add(c)
 		go func() {
 			defer close(c.done)
 			defer cancel()
 			if c.err = guarded(func() error { return l.run(ctx) }); c.err != nil && ctx.Err() == context.Canceled {
-				c.err = statusError{errors.New("the call was cancelled"), C.FRESHET_CANCELLED}
+				c.err = errCancelled
 			}
 		}()
 		return nil
 	})
 }
 
-var errPending error = statusError{errors.New("the lookup has not ended yet"), C.FRESHET_PENDING}
+var (
+	errPending   error = statusError{errors.New("the lookup has not ended yet"), C.FRESHET_PENDING}
+	errCancelled error = statusError{errors.New("the call was cancelled"), C.FRESHET_CANCELLED}
+	errRowsStale       = errors.New("the rows may have passed the staleness bound since they came: look them up again")
+)
 
 //export goWait
 func goWait(handle C.freshet_call, wait C.uint32_t, failure *C.freshet_error) C.freshet_status {
@@ -167,6 +192,7 @@ func goWait(handle C.freshet_call, wait C.uint32_t, failure *C.freshet_error) C.
 		}
 		select {
 		case <-c.done:
+			c.end.Do(func() { c.err = guarded(func() error { return c.handOver(c.err) }) })
 			_, _ = calls.remove(handle) // a cancel may have been first
 			return c.err
 		default:
@@ -186,6 +212,7 @@ func goCancel(handle C.freshet_call, failure *C.freshet_error) C.freshet_status 
 		}
 		c.cancel()
 		<-c.done
+		c.end.Do(func() { c.err = errCancelled })
 		_, _ = calls.remove(handle) // a wait may have been first
 		return nil
 	})

@@ -1,6 +1,6 @@
 //go:build cgo
 
-// Libfreshet is the Go reader as a C library. freshet.h is its interface, and `make libfreshet` builds it.
+// Libfreshet is the Go reader as a C library. freshet.h is its interface, loader/entry.c loads it, and `make libfreshet` builds both.
 //
 // Invariant: no Go pointer reaches C, and no panic does. Every size is checked before a slice is made of C's memory.
 package main

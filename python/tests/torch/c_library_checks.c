@@ -1,11 +1,15 @@
 /* Uses libfreshet rightly and wrongly, for test_c_library.py. Its arguments are a check's name, relays and certificates. */
-#define _DEFAULT_SOURCE
+#define _GNU_SOURCE
+#include <dirent.h>
+#include <fenv.h>
 #include <freshet.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -185,6 +189,19 @@ static void expired(void) {
   while (freshet_refresh(loaded, WAIT, &next, &error) || freshet_lookup(next, &users, 1, &b, WAIT, &error)) usleep(50000);
 }
 
+/* The cluster has a bound of six seconds. */
+static void held_up(void) {
+  columns c;
+  freshet_buffers b = buffers_of(&c);
+  freshet_call call;
+  alarm(120);
+  while (freshet_lookup(reader, &users, 1, &b, WAIT, &error)) usleep(50000);
+  EXPECT(OK, freshet_start(reader, &users, 1, &b, 500, &call, &error));
+  sleep(7);
+  EXPECT(UNAVAILABLE, freshet_wait(call, WAIT, &error));
+  CHECK(!memcmp(c.answered, "\0\0\0", 3));
+}
+
 static void forked(void) {
   columns c;
   freshet_buffers b = buffers_of(&c);
@@ -201,10 +218,66 @@ static void forked(void) {
   check_rows(&c);
 }
 
+static freshet_options options;
+
+static void open_and_look_up(void) {
+  columns c;
+  freshet_buffers b = buffers_of(&c);
+  EXPECT(OK, freshet_open(&options, WAIT, &reader, &error));
+  EXPECT(OK, freshet_lookup(reader, &users, 1, &b, WAIT, &error));
+  check_rows(&c);
+}
+
+static int entries_of(const char *path) {
+  int count = 0;
+  DIR *folder = opendir(path);
+  for (struct dirent *entry; (entry = readdir(folder));) count += entry->d_name[0] != '.';
+  closedir(folder);
+  return count;
+}
+
+/* The test gives it a soft limit of 256 descriptors. It then begins as a daemon does, and forks a worker. */
+static void untouched(void) {
+  struct rlimit limit;
+  struct sigaction action;
+  usleep(100000);
+  CHECK(entries_of("/proc/self/task") == 1 && entries_of("/proc/self/fd") == 4);
+  CHECK(!getrlimit(RLIMIT_NOFILE, &limit) && limit.rlim_cur == 256);
+  CHECK(!sigaction(SIGSEGV, NULL, &action) && action.sa_handler == SIG_DFL);
+  closefrom(3);
+  CHECK(!chdir("/"));
+  feenableexcept(FE_INVALID | FE_DIVBYZERO | FE_OVERFLOW);
+  pid_t worker = fork();
+  open_and_look_up();
+  CHECK(fegetexcept() == (FE_INVALID | FE_DIVBYZERO | FE_OVERFLOW));
+  int status;
+  CHECK(worker == 0 || (wait(&status) > 0 && status == 0));
+}
+
+/* It blocks signals only after its first calls, and must still be the one that gets each. */
+static void waits_for_signals(void) {
+  const int numbers[] = {SIGTERM, SIGINT, SIGHUP, SIGUSR1, SIGCHLD, SIGPROF, SIGPIPE};
+  threads();
+  for (size_t i = 0; i < sizeof numbers / sizeof *numbers; i++) {
+    sigset_t wanted, before;
+    sigemptyset(&wanted);
+    sigaddset(&wanted, numbers[i]);
+    CHECK(!pthread_sigmask(SIG_BLOCK, &wanted, &before) && !sigismember(&before, numbers[i]));
+    start_and_end(NULL);
+    CHECK(!kill(getpid(), numbers[i]));
+    usleep(50000); /* Any thread that would take it has done so by now. */
+    CHECK(sigtimedwait(&wanted, NULL, &(struct timespec){0}) == numbers[i]);
+  }
+}
+
 int main(int count, char **arguments) {
   CHECK(count == 4);
-  EXPECT(OK, freshet_open(&(freshet_options){.relays = arguments[2], .tls = arguments[3]}, WAIT, &reader, &error));
+  options = (freshet_options){.relays = arguments[2], .tls = arguments[3]};
 #define RUN(check) if (!strcmp(arguments[1], #check)) return check(), 0
+  RUN(untouched);
+  EXPECT(OK, freshet_open(&options, WAIT, &reader, &error));
+  RUN(waits_for_signals);
+  RUN(held_up);
   RUN(wrong_arguments);
   RUN(towers);
   RUN(threads);

@@ -84,7 +84,7 @@ def programs(tmp_path_factory):
         env=os.environ | {"PKG_CONFIG_PATH": str(folder / "lib/pkgconfig")},
         text=True,
     )
-    for command in "c++ -std=c++17 examples/ranker.cc -o ranker", "cc -std=c11 c_library_checks.c -o checks":
+    for command in "c++ -std=c++17 examples/ranker.cc -o ranker", "cc -std=c11 c_library_checks.c -lm -o checks":
         subprocess.run(shlex.split(f"{command} -Wall -Wextra -Werror -pthread {flags}"), cwd=folder, check=True)
     return folder
 
@@ -117,6 +117,20 @@ def test_a_c_program_gets_rows_or_an_error(check, name):
     subprocess.run(check(name), check=True)
 
 
+def test_loading_the_library_changes_nothing_in_a_process(check):
+    subprocess.run(["prlimit", "--nofile=256:", *check("untouched")], check=True)
+
+
+def test_the_librarys_threads_take_no_signal_that_the_program_waits_for(check):
+    subprocess.run(check("waits_for_signals"), check=True)
+
+
+def test_a_library_that_lacks_its_go_part_says_so(check, programs, tmp_path):
+    shutil.copy(programs / "lib/libfreshet.so", tmp_path)
+    ended = subprocess.run(check("threads"), env={"LD_LIBRARY_PATH": tmp_path}, capture_output=True, text=True)
+    assert "keep libfreshet-go.so in the folder of libfreshet" in ended.stderr
+
+
 def test_a_tower_gives_its_tensors_by_name_and_only_to_a_ranker_that_fits(check, unusual):
     printed = torch.tensor(list(map(float, subprocess.check_output(check("towers")).split())))
     assert torch.equal(printed, torch.cat([unusual.first.weight.flatten(), unusual.norm.running_var]))
@@ -136,11 +150,12 @@ def test_a_cancelled_call_returns_while_its_host_is_stalled_and_writes_nothing_l
         assert program.wait() == 0
 
 
-def test_a_loaded_reader_that_is_not_refreshed_refuses_at_the_bound(programs):
+@pytest.mark.parametrize("name", ["expired", "held_up"])
+def test_neither_towers_nor_rows_are_handed_over_past_the_bound(programs, name):
     with Cluster(TABLES, settings={"staleness": {"target": "2s", "bound": "6s"}}) as cluster:
         with Publisher(cluster.origin_addresses, "trainer") as publisher:
             freshet.torch.attach(publisher, [], {"tower": nn.Linear(1, 1, bias=False)}).close()
-        subprocess.run([programs / "checks", "expired", cluster.relay_addresses[0], ""], check=True)
+        subprocess.run([programs / "checks", name, cluster.relay_addresses[0], ""], check=True)
 
 
 class Ranker:
