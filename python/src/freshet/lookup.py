@@ -138,6 +138,13 @@ class Lookup:
         while len(again) and time.monotonic() < deadline:
             await self._run_waves(again, deadline, apart=expired)
             again, expired = self._forget_expired(first_time=False), True
+        self._rows.note_lifetime(self._shortest_lifetime())
+
+    def _shortest_lifetime(self) -> Lifetime:
+        """Of the answers that some row still has."""
+        lifetimes = [Lifetime(each.good_for, each.sent, each.sent_by_wall) for each, _ in self._taken]
+        places = sorted(range(len(lifetimes)), key=lambda place: lifetimes[place].left())
+        return next((lifetimes[place] for place in places if len(self._still_from(place))), Lifetime())
 
     def _forget_expired(self, *, first_time: bool) -> Positions:
         """Gives up the rows that may have passed the bound while the lookup waited. Returns those to ask for again."""
@@ -406,8 +413,6 @@ class Lookup:
                 raise _late(answer.host)
             if not self._answered(request):
                 self._rows.take(request.positions, request.question, answer, values)
-                lifetime = Lifetime(request.good_for, request.sent, request.sent_by_wall)
-                self._rows.note_lifetime(request.positions, lifetime)
                 self._sources[request.positions], self._wanted[request.positions] = len(self._taken), False
                 self._taken.append((request, answer.host))
         except FreshetError as error:

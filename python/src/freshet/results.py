@@ -125,9 +125,9 @@ class Results:
         self._versions[positions], self._found[positions] = versions, found
         self.answered[positions] = True
 
-    def note_lifetime(self, positions: Positions, lifetime: Lifetime) -> None:
-        if self.is_layer(positions):
-            self.tables[self._tables[positions[0]].name]._layer_lifetime = lifetime
+    def note_lifetime(self, lifetime: Lifetime) -> None:
+        for rows in self.tables.values():
+            rows._lifetime = lifetime
 
     def forget(self, positions: Positions) -> None:
         """Makes some rows of one wave ones that no host answered for."""

@@ -38,8 +38,8 @@ class Rows:
     found: NDArray[np.bool_]
     #: False for a row that no host answered for, which only an UnansweredError has.
     answered: NDArray[np.bool_]
-    #: Only for a dense layer, since a Ranker keeps that from one request to the next.
-    _layer_lifetime: Lifetime = field(default=Lifetime(), repr=False)
+    #: That of the lookup's stalest answer. A Ranker keeps layers, and its model may keep rows, between requests.
+    _lifetime: Lifetime = field(default=Lifetime(), repr=False)
 
     def weights(self) -> NDArray[np.float32]:
         """A row of weights for each id, or zeros if it was not found. A dense layer that was not found is empty."""

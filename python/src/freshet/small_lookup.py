@@ -18,7 +18,7 @@ from freshet.arrays import Ids
 from freshet.direct import DirectCall, timeout_us
 from freshet.discovery import Host, Routes
 from freshet.inbox import Inbox
-from freshet.rows import Rows
+from freshet.rows import Lifetime, Rows
 from freshet.table import Table
 from freshet.v1.lookup_pb2 import LookupManyRequest
 
@@ -71,8 +71,9 @@ class SmallLookup:
             if not self._take(call, self.calls[call]):
                 break
         else:
-            tables = self._tables()
-            if max(time.monotonic() - self.sent, time.time() - self.sent_by_wall) < self._good_for:
+            lifetime = Lifetime(self._good_for, self.sent, self.sent_by_wall)
+            tables = self._tables(lifetime)
+            if lifetime.left() > 0:
                 return tables
         for call in over:
             self._inbox.put(call)
@@ -154,7 +155,7 @@ class SmallLookup:
         packed_heads = struct.pack(f"<{len(heads)}Q", *heads)
         return answer.checksum == checksum_of_heads(share.question, packed_heads, values, good_for)
 
-    def _tables(self) -> dict[str, Rows]:
+    def _tables(self, lifetime: Lifetime) -> dict[str, Rows]:
         pieces, all_versions, all_found = zip(*[self._rows[i] for i in range(len(self._rows))], strict=True)
         values = bytearray().join(pieces)
         versions, found = np.array(all_versions, np.uint64), np.array(all_found, np.bool_)
@@ -163,6 +164,6 @@ class SmallLookup:
         for table, ids in self._asked:
             own = slice(first, first + len(ids))
             matrix = np.ndarray((len(ids), table.width), np.uint8, values, offset)
-            tables[table.name] = Rows(table, ids, matrix.copy(), versions[own], found[own], answered[own])
+            tables[table.name] = Rows(table, ids, matrix.copy(), versions[own], found[own], answered[own], lifetime)
             first, offset = own.stop, offset + matrix.size
         return tables

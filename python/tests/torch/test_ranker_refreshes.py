@@ -344,12 +344,10 @@ def test_a_parameter_that_no_table_carries_is_refused_unless_it_is_fixed(reader,
             freshet.torch.Ranker(reader, model.requires_grad_(requires_grad), {"tower": model[0]})
     for fixed in model[1], model[1].weight:
         freshet.torch.Ranker(reader, model, {"tower": model[0]}, fixed=[fixed])
-    model[1].requires_grad_(False)
-    freshet.torch.Ranker(reader, model, {"tower": model[0]})
     model.append(nn.BatchNorm1d(1, affine=False))
-    with pytest.raises(ValueError, match=r"no table carries the buffers \['2.running_mean', '2.running_var'\]"):
-        freshet.torch.Ranker(reader, model, {"tower": model[0]})
-    freshet.torch.Ranker(reader, model, {"tower": model[0]}, fixed=[model[2]])
+    with pytest.raises(ValueError, match=r"no table carries the buffers \['2.running_mean', '2.running_var'"):
+        freshet.torch.Ranker(reader, model, {"tower": model[0]}, fixed=[model[1]])
+    freshet.torch.Ranker(reader, model, {"tower": model[0]}, fixed=[model[1], model[2]])
 
 
 def test_a_load_under_autocast_serves_at_once(reader, publish):

@@ -90,7 +90,8 @@ def test_a_ranker_follows_its_trainer(reader, eventually, retrain, ranker_of, ho
         trained = retrain()
         with torch.no_grad():
             eventually(lambda: torch.equal(ranker(ids), trained(ids)))  # noqa: B023
-            assert torch.equal(ranker(ids), trained(ids))  # The first call after a refresh is not compiled.
+            with ranker._refresher.lock:  # The first call after a refresh is not compiled, so none may come between.
+                assert [torch.equal(ranker(ids), trained(ids)) for _ in range(2)] == [True, True]
     assert len(graphs) == (how in ("compiled", "one graph"))
 
 

@@ -319,12 +319,12 @@ def test_a_cache_of_untrained_weights_is_refused_unless_a_load_renews_it(reader,
 def test_a_plain_tensor_is_served_if_it_is_fixed(reader, publish):
     publish(nn.Linear(4, 4))
     model = nn.Sequential(nn.Linear(4, 4), Folding({"folded": torch.ones(4, 1)}).requires_grad_(False))
-    freshet.torch.Ranker(reader, model, {"tower": model[0]})
+    freshet.torch.Ranker(reader, model, {"tower": model[0]}, fixed=[model[1]])
     model[0].scale = torch.ones(())
     with pytest.raises(ValueError, match=r"\['0.scale'\]"):
-        freshet.torch.Ranker(reader, model, {"tower": model[0]})
+        freshet.torch.Ranker(reader, model, {"tower": model[0]}, fixed=[model[1]])
     for fixed in model[0].scale, model[0], model:
-        freshet.torch.Ranker(reader, model, {"tower": model[0]}, fixed=[fixed])
+        freshet.torch.Ranker(reader, model, {"tower": model[0]}, fixed=[fixed, model[1]])
 
 
 def test_a_result_that_a_later_call_caches_outside_the_model_raises(reader, publish):

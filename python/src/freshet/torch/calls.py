@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 from freshet.reader import Reader
+from freshet.torch.freshness import Freshness
 
 if TYPE_CHECKING:
     from freshet.torch.old_weights import OldWeights
@@ -28,6 +29,7 @@ class Scope:
     stand_ins: Mapping[str, tuple[str, ...]]
     #: Whether its calls could read a cache outside the model.
     check: "Check"
+    freshness: Freshness
 
 
 class _ThisThread(threading.local):

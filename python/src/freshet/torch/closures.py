@@ -51,15 +51,19 @@ def within_reach(roots: Iterable[object], without: Iterable[object] = ()) -> lis
     return found
 
 
-def data_of(owners: Iterable[object]) -> Iterator[object]:
-    """What objects hold as data, nearest first. It follows no class, function or global variable."""
+def data_of(owners: Iterable[object], without: Iterable[object] = ()) -> Iterator[object]:
+    """What objects hold as data, nearest first.
+
+    It follows no class, function or global variable, and does not look inside the objects in without.
+    """
     seen: dict[int, object] = {}
+    closed = set(map(id, without))
     level = list(owners)
     while level:
         new = {id(each): each for each in level if id(each) not in seen and _is_data(type(each))}
         seen |= new
         yield from new.values()
-        level = gc.get_referents(*new.values())
+        level = gc.get_referents(*(each for key, each in new.items() if key not in closed))
 
 
 def _is_data(kind: type) -> bool:

@@ -29,9 +29,10 @@ class ModelCopy:
         return [each for each in (*self.tensors, *self.model.parameters(), *self.model.buffers()) if each.is_cuda]
 
 
-def copy_model(model: nn.Module, own: Collection[torch.Tensor], constants: Iterable[torch.Tensor] = ()) -> ModelCopy:
-    """The copy shares the model's parameters and buffers, and the constants, apart from those in own."""
-    shared = {id(tensor): tensor for tensor in {*model.parameters(), *model.buffers(), *constants}.difference(own)}
+def copy_model(model: nn.Module, own: Collection[torch.Tensor], fixed: Iterable[object]) -> ModelCopy:
+    """The copy shares the model's parameters and buffers, and the fixed objects, apart from the tensors in own."""
+    private = set(map(id, own))
+    shared = {id(each): each for each in (*model.parameters(), *model.buffers(), *fixed) if id(each) not in private}
     memo: dict[int, object] = dict(shared)
     with torch.inference_mode(False):
         copied = copy.deepcopy(model, memo)

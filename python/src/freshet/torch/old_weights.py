@@ -79,6 +79,11 @@ class OldWeights:
                 self._none_held_at, self._warn_at = events, None
             return Trace(held, _memories(self._weights), _memories(self._serving.values())) if held or anyway else None
 
+    def forget_freed(self) -> None:
+        """Calls do this as they count. A Ranker that gets none would otherwise remember every refresh."""
+        with self.lock:
+            self._count()
+
     def trace_without_weights(self) -> Trace:
         """Returns a trace that raises at any weight, serving or replaced, and at any known result of one."""
         with self.lock:

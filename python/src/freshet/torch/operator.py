@@ -99,6 +99,8 @@ def _run(ids: list[torch.Tensor], sources: str, connection: str) -> list[torch.T
         is_whole = [question.take(answers[question.source.table]) for question in questions]
         if all(is_whole):
             break
+    if scope := calls.this_thread.scope:
+        scope.freshness.note_rows(next(iter(answers.values()))._lifetime)  # All tables of a lookup have the same.
     for table, stand_ins in unchecked.items():
         table_options.check_answer(reader, answers[table], stand_ins)
     outputs: dict[int, torch.Tensor] = {}

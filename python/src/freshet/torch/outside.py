@@ -58,7 +58,9 @@ class Outside:
 
     def __init__(self, old_weights: OldWeights) -> None:
         self._old_weights = old_weights
-        self.fixed: set[Storage] = set()
+        #: What the user has listed as fixed, which is not searched, and the storages that it had at the start.
+        self.listed: list[object] = []
+        self._fixed: set[Storage] = set()
         self.shapes = Shapes()
         self.numbers = KeptNumbers()
         self._names_a_taking = False
@@ -76,6 +78,9 @@ class Outside:
         self._has_looked = self._has_warned = False
         #: The classes and functions that calls have been given, by id. Their code may keep a cache too.
         self._code_given: weakref.WeakValueDictionary[int, object] = weakref.WeakValueDictionary()
+
+    def trust(self, listed: list[object]) -> None:
+        self.listed, self._fixed = listed, set(map(storage_of, tensors_of(listed)))
 
     def note_arguments(self, arguments: Iterable[object]) -> None:
         for each in arguments:
@@ -119,7 +124,7 @@ class Outside:
 
     def search(self, model: object, *, is_retry: bool = False) -> list[Storage] | None:
         """What the model's code can reach outside it that is not trusted, or None if that cannot be told."""
-        objects = within_reach(self._roots(model))
+        objects = within_reach(self._roots(model), without=self.listed)
         if objects is None:
             if not self._has_warned:
                 _log.warning(
@@ -132,7 +137,7 @@ class Outside:
         self._names_a_taking = self._names_a_taking or not _NAMES_OF_TAKINGS.isdisjoint(names_in(objects))
         if not self._has_looked:  # No call has come yet.
             return []
-        known = self.fixed.union(map(storage_of, tensors_of([model])))
+        known = self._fixed.union(map(storage_of, tensors_of([model], without=self.listed)))
         outside = [each for each in objects if has_memory(each) and storage_of(each) not in known]
         suspects = {storage_of(each) for each in outside if not self._is_constant(each)}
         if untried := suspects if is_retry else suspects - self._unexplained:
@@ -183,7 +188,7 @@ class Outside:
 
     def _trusts(self, storage: Storage, writes: int) -> bool:
         is_unwritten = writes in self._constants.get(storage, ()) and storage not in self._rewritten
-        return is_unwritten or storage in self.fixed
+        return is_unwritten or storage in self._fixed
 
     def note_constants(self, model: object) -> None:
         """Comes before the first call, when no tensor of the process can be a result of weights that have served."""
@@ -219,7 +224,7 @@ class Outside:
             and not self._trusts(storage, writes)
             and not any(other.from_nothing.get(storage) == writes for other in self.running)
         }
-        for tensor in tensors_of(owners):
+        for tensor in tensors_of([*owners, *self.listed]):
             if not doubts:
                 break
             doubts.pop(storage_of(tensor), None)
@@ -230,8 +235,8 @@ def storage_of(tensor: torch.Tensor) -> Storage:
     return weakref.ref(tensor.untyped_storage())
 
 
-def tensors_of(owners: Iterable[object]) -> Iterator[torch.Tensor]:
-    return filter(has_memory, data_of(owners))  # type: ignore[arg-type]
+def tensors_of(owners: Iterable[object], without: Iterable[object] = ()) -> Iterator[torch.Tensor]:
+    return filter(has_memory, data_of(owners, without))  # type: ignore[arg-type]
 
 
 def _digest(tensor: torch.Tensor) -> bytes:

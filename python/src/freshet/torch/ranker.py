@@ -5,6 +5,7 @@ reference. A request reads that reference once, so all its layers are from one r
 
 A call may leave things in the model, such as a cache that was computed from its weights. So each refresh makes two
 copies that share their parameters: one that serves, and a template that is never called, from which the next starts.
+It does so even if no tower has changed, since a cache may have been computed from rows.
 The template has had no eval(), since the weights that are loaded into it are those of a model in training.
 """
 
@@ -15,7 +16,7 @@ import threading
 import time
 import types
 import weakref
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from concurrent import futures
 from typing import Any, Self
 
@@ -29,7 +30,8 @@ from freshet.torch import calls
 from freshet.torch.admission import check_copies_stand_alone, check_no_cache, check_tensors_travel, tower_tensors
 from freshet.torch.exports import restore_ties
 from freshet.torch.fit import check_fit, check_options, exported_release, move_stand_ins
-from freshet.torch.layout import Layout
+from freshet.torch.fixed import Fixed
+from freshet.torch.freshness import Freshness
 from freshet.torch.model_copies import ModelCopy, Retired, copy_model, take_settings, wait_for_gpus
 from freshet.torch.modes import redo_eval, tensors_that_modes_may_change, undo_eval
 from freshet.torch.moments import untraced
@@ -60,10 +62,11 @@ class Ranker(ConnectedModule):
 
     towers gives each dense table's module, which is the model or a part of it. They are loaded now, and again every so
     many seconds. The model that was given keeps its weights: the attribute `model` is the copy that serves now.
-    If refreshes keep failing, calls raise their error.
+    If refreshes keep failing, calls raise their error. A call raises too if it ends past the staleness bound.
 
-    A parameter, buffer or plain tensor that no tower carries is refused, since it would be served untrained. fixed
-    lists the modules and tensors that have their final values already. A call that reads a replaced weight raises.
+    A parameter, buffer or plain tensor that no tower carries is refused, since it would be served untrained, unless it
+    is listed in fixed. All copies of the model share what is listed there: tensors, the tensors of modules, and any
+    other objects, such as a vocabulary or a lock. A call that reads a replaced weight raises.
     So does one that reads a tensor outside the model which was made or written between its first call and the last
     refresh, unless that is an argument, is in fixed, or was seen being made without weights, as a mask is.
     All calls raise while the model's code can read numbers that a call took from replaced weights and left outside.
@@ -79,7 +82,7 @@ class Ranker(ConnectedModule):
         towers: Mapping[str, nn.Module],
         *,
         every: float = 2,
-        fixed: Iterable[nn.Module | torch.Tensor] = (),
+        fixed: Iterable[object] = (),
     ) -> None:
         super().__init__(reader)
         if not 0 < every < threading.TIMEOUT_MAX:
@@ -94,21 +97,18 @@ class Ranker(ConnectedModule):
         self.model = model
         self.training = model.training
         self._paths = {table: paths[tower] for table, tower in towers.items()}
-        check_copies_stand_alone(model, self._paths.values())
-        self._every, fixed = every, list(fixed)
-        final = {
-            tensor for each in fixed for tensor in (Layout(each).state() if isinstance(each, nn.Module) else [each])
-        }
-        check_tensors_travel(model, self._paths.values(), final)
-        check_no_cache(model, self._paths.values(), fixed)
-        self._fixed_buffers = {name for name, buffer in model.named_buffers() if buffer in final}
-        self._template = copy_model(model, tower_tensors(model, self._paths.values()) | self._written(model))
+        self._every = every
+        self._fixed = Fixed(model, fixed, tower_tensors(model, self._paths.values()))
+        check_copies_stand_alone(model, self._paths.values(), self._fixed)
+        check_tensors_travel(model, self._paths.values(), self._fixed)
+        check_no_cache(model, self._paths.values(), self._fixed)
+        self._template = self._copy(model, tower_tensors(model, self._paths.values()) | self._written(model))
         undo_eval(self._template.model)
         self._exported_release = exported_release(reader, self._template.modules)
         #: The last release that the model has served. A copy of the Ranker falls back on it.
         self._fitting_release: str | None = None
         self._refresher = _Refresher()
-        self._refresher.outside.fixed = set(map(storage_of, filter(has_memory, final)))
+        self._refresher.outside.trust(self._fixed.listed)
         self.refresh()
         weights = tower_tensors(model, self._paths.values())
         self._refresher.old_weights.replace(weights)
@@ -118,13 +118,17 @@ class Ranker(ConnectedModule):
     def __getstate__(self) -> dict[str, Any]:
         """A copy or a pickle has nothing that calls have left in the model."""
         state: dict[str, Any] = super().__getstate__()  # type: ignore[no-untyped-call]
-        unused = copy_model(state.pop("_template").model, ()).model
+        unused = self._copy(state.pop("_template").model, ()).model
         take_settings(unused, self.model)
         return state | {"_modules": state["_modules"] | {"model": unused}}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
-        super().__setstate__({"_fitting_release": None, "_fixed_buffers": set()} | state)  # type: ignore[no-untyped-call]
-        self._template = copy_model(self.model, self._written(self.model))
+        if "_fixed" not in state:  # An earlier version has saved it, with only the names of the fixed buffers.
+            model = state["_modules"]["model"]
+            state["_fixed"] = Fixed(model, map(model.get_buffer, state.pop("_fixed_buffers", ())), ())
+        super().__setstate__({"_fitting_release": None} | state)  # type: ignore[no-untyped-call]
+        self._template = self._copy(self.model, self._written(self.model))
+        self._refresher.outside.trust(self._fixed.listed)
 
     @property
     def versions(self) -> dict[str, int]:
@@ -160,8 +164,11 @@ class Ranker(ConnectedModule):
         try:
             thread.scope = scope
             if trace:
-                return self._call_traced(trace, serving, scope, args, kwargs)
-            return self._refresher.call(serving.model, *args, **kwargs)
+                answer = self._call_traced(trace, serving, scope, args, kwargs)
+            else:
+                answer = self._refresher.call(serving.model, *args, **kwargs)
+            _check_freshness(scope)
+            return answer
         finally:
             thread.scope = outer
             if given is not None:
@@ -241,11 +248,12 @@ class Ranker(ConnectedModule):
         self._refresher.call = self._refresher.make_call()
 
     def refresh(self) -> None:
-        """Loads the tables that have changed. If it raises, the model is as it was."""
+        """Loads the tables that have changed, and drops what calls have cached. If it raises, nothing has changed."""
         with self._refresher.lock:
             start, reader = time.monotonic(), self._wanted_reader()
             serving = self._fitting_release
             self._refresher.retired.free_unused()
+            self._refresher.old_weights.forget_freed()
             try:
                 self._load(reader)
             except (ValueError, FreshetError) as error:
@@ -264,29 +272,51 @@ class Ranker(ConnectedModule):
         return self.reader if self.reader._is_named else self.reader.live()
 
     def _load(self, reader: Reader) -> None:
-        moves = reader.release != self._refresher.release
-        changed = {table: path for table, path in self._paths.items() if moves or self._has_changed(reader, table)}
-        if not changed and not moves:
+        if reader.release != self._refresher.release:
+            self._renew(reader, {})
             return
+        # Only their versions come. A layer that is at least as new as the host's is good for as long as that.
+        layers = {table: reader.lookup_layer_after(table, 0, 2**64 - 1) for table in self._paths}
+        current = {
+            table: layer._lifetime
+            for table, layer in layers.items()
+            if layer.found[0] and int(layer.versions[0]) <= self.versions[table]
+        }
+        while behind := self._renew(reader, current):
+            current |= behind
+
+    def _renew(self, reader: Reader, current: dict[str, Lifetime]) -> dict[str, Lifetime]:
+        """Serves a fresh copy of the model, in which all towers but the current ones have been loaded again.
+
+        A host that is a little behind may give older weights than serve. Then nothing changes, and this returns those
+        towers, which are current too.
+        """
+        moves = reader.release != self._refresher.release
+        changed = {table: path for table, path in self._paths.items() if table not in current}
         last = self._template.model
-        template = copy_model(last, tower_tensors(last, changed.values()) | tensors_that_modes_may_change(last))
+        template = self._copy(last, tower_tensors(last, changed.values()) | tensors_that_modes_may_change(last))
         take_settings(template.model, self.model)
         if moves:
             move_stand_ins(reader, template.modules)
         towers = {name: self._load_tower(reader, name, template.model) for name in changed}
-        loaded = {name: tower.version for name, tower in towers.items()}
-        template = self._told_of_load(template)
+        behind = {name: new.lifetime for name, new in towers.items() if not moves and new.version < self.versions[name]}
+        if behind:
+            return behind
+        if towers or moves:
+            template = self._told_of_load(template)
         records = self._refresher.records | {name: tower.trained_with for name, tower in towers.items()}
         stand_ins = check_options(reader, template.modules, records.values())
         if moves:
             check_fit(reader, template.modules, records, self._fitting_release)
             self._refresher.call = self._refresher.make_call()
-        # A host that is a little behind may have answered the second time.
-        if moves or all(version >= self.versions[table] for table, version in loaded.items()):
-            scope = calls.Scope(reader, self._refresher.old_weights, stand_ins, Check())
-            self._serve(template, scope, self.versions | loaded)
-            self._refresher.records = records
-            self._refresher.lifetimes |= {name: tower.lifetime for name, tower in towers.items()}
+        freshness = Freshness([*current.values(), *(tower.lifetime for tower in towers.values())])
+        scope = calls.Scope(reader, self._refresher.old_weights, stand_ins, Check(), freshness)
+        self._serve(template, scope, self.versions | {name: tower.version for name, tower in towers.items()})
+        self._refresher.records = records
+        return {}
+
+    def _copy(self, model: nn.Module, own: Collection[torch.Tensor]) -> ModelCopy:
+        return copy_model(model, own, self._fixed.listed)
 
     def _load_tower(self, reader: Reader, table: str, model: nn.Module) -> LoadedTower:
         tower = model.get_submodule(self._paths[table])
@@ -294,8 +324,7 @@ class Ranker(ConnectedModule):
         def check(record: Record) -> None:
             """The template's buffers are those that were compared last, so only new sketches need it again."""
             if sketches_in(record) != sketches_in(self._refresher.records.get(table, {})):
-                fixed = {buffer for name, buffer in model.named_buffers() if name in self._fixed_buffers}
-                check_unsaved(table, tower, record, fixed)
+                check_unsaved(table, tower, record, set(self._fixed.state_in(model).values()))
 
         return load_tower(reader, table, tower, model, check)
 
@@ -303,7 +332,7 @@ class Ranker(ConnectedModule):
         """A module around a tower may keep results of it too. But its own loading may need the embeddings' weights."""
         if not any(map(listens_for_loads, template.model.modules())):
             return template
-        told = copy_model(template.model, ())
+        told = self._copy(template.model, ())
         try:
             announce_load(told.model)
         except Exception as error:
@@ -315,8 +344,9 @@ class Ranker(ConnectedModule):
 
     def _serve(self, template: ModelCopy, scope: calls.Scope, versions: dict[str, int]) -> None:
         refresher = self._refresher
-        fresh = copy_model(template.model, self._written(template.model))
+        fresh = self._copy(template.model, self._written(template.model))
         redo_eval(fresh.model)
+        self._fixed.share_again(fresh.model)
         wait_for_gpus(fresh.on_gpus())  # Calls may come on other streams than the one that has loaded it.
         weights = tower_tensors(fresh.model, self._paths.values())
         layers = layers_with(weights, fresh.modules)
@@ -334,7 +364,7 @@ class Ranker(ConnectedModule):
 
     def _written(self, model: nn.Module) -> set[torch.Tensor]:
         """The tensors that a call, or a change of mode, may write to."""
-        buffers = {buffer for name, buffer in model.named_buffers() if name not in self._fixed_buffers}
+        buffers = set(model.buffers()).difference(self._fixed.state_in(model).values())
         return buffers | tensors_that_modes_may_change(model)
 
     def _guard(self, unused: ModelCopy) -> None:
@@ -357,10 +387,6 @@ class Ranker(ConnectedModule):
             # The first load of a copy is no sign of trouble, and takes several lookups, each within the timeout.
             timeout = self.reader.timeout if refresher.serving else None
             refresher.share_attempt(self._refresh_if_overdue, timeout)
-            if refresher.time_to_the_bound() <= 0:
-                raise FreshetError(
-                    "the dense layers may have passed the staleness bound: try again, or in another region"
-                )
         refresher.start(self)
         # A refresh tells old_weights before it serves. So whoever sees the new copy sees that weights were replaced.
         serving = refresher.serving
@@ -380,17 +406,9 @@ class Ranker(ConnectedModule):
                 self.refresh()
 
     def _is_overdue(self) -> bool:
+        serving = self._refresher.serving
         is_late = time.monotonic() > self._refresher.refreshed_at + self._every + _GRACE
-        return is_late or self._refresher.time_to_the_bound() <= 0
-
-    def _has_changed(self, reader: Reader, table: str) -> bool:
-        """If not, the layer that serves is at least as new as the host's, and so is good for as long."""
-        layer = reader.lookup_layer_after(table, 0, 2**64 - 1)  # Only its version comes.
-        if not layer.found[0] or int(layer.versions[0]) > self.versions.get(table, -1):
-            return True
-        lifetimes = self._refresher.lifetimes
-        lifetimes[table] = max(lifetimes[table], layer._layer_lifetime, key=Lifetime.left)
-        return False
+        return is_late or not serving or serving[1].freshness.needs_renewal()
 
 
 class _Refresher:
@@ -406,8 +424,6 @@ class _Refresher:
         self.has_answered = False  # whether a traced call has
         self.retired = Retired()
         self.versions: dict[str, int] = {}
-        #: For each table. An entry is set only once weights that it is true of serve.
-        self.lifetimes: dict[str, Lifetime] = {}
         self.records: dict[str, Record] = {}
         self.release: str | None = None
         self.warned_of: str | None = None  # the last release that could not be moved to
@@ -437,12 +453,9 @@ class _Refresher:
     def _has_other_calls(self, scope: calls.Scope) -> bool:
         return any((other := each()) is not None and other is not scope for each in self.scopes)
 
-    def time_to_the_bound(self) -> float:
-        return min(map(Lifetime.left, list(self.lifetimes.values())), default=math.inf)
-
     def pause(self, every: float) -> float:
         """The next refresh comes before the layers expire, so that no call need wait for it."""
-        left = self.time_to_the_bound()
+        left = self.serving[1].freshness.towers_left() if self.serving else math.inf
         return min(every, max(left / 2, _LEAST_PAUSE)) if left > 0 else every
 
     def start(self, ranker: Ranker) -> None:
@@ -463,6 +476,12 @@ class _Refresher:
                 f"the dense layers are overdue, and did not come in {timeout:g} s: try again, or in another region"
             )
         attempt.result()
+
+
+@untraced
+def _check_freshness(scope: calls.Scope) -> None:
+    """It follows the call, since what was fresh when that began may not be when it ends."""
+    scope.freshness.check()
 
 
 def _settle(attempt: "futures.Future[None]", refresh: Callable[[], None]) -> None:

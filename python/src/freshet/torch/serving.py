@@ -91,7 +91,7 @@ def load_tower(
         _copy_all_or_none(tensors, torch.split(weights, sizes))
         torch.clear_autocast_cache()  # It keeps this thread's casts of the old weights until its outermost block ends.
         announce_load(module)
-    return LoadedTower(int(rows.versions[0]), trained_with, rows._layer_lifetime)
+    return LoadedTower(int(rows.versions[0]), trained_with, rows._lifetime)
 
 
 def announce_load(module: nn.Module) -> None:
