@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/model/tower"
 )
@@ -100,11 +101,40 @@ func (t *Towers) next(ctx context.Context, reader *Reader) (*Towers, error) {
 		}
 	}
 	if reader.release != t.reader.release {
+		if err := next.checkGainedTables(t.reader.release); err != nil {
+			return nil, err
+		}
 		if err := next.checkSizes(ctx, t.reader); err != nil {
 			return nil, err
 		}
 	}
 	return next, nil
+}
+
+// checkGainedTables refuses a release with a table that the previous one lacks and the model does not read.
+// That may be a new feature, whose rows the trainer adds to others, so that no shape shows it.
+func (t *Towers) checkGainedTables(previous string) error {
+	known := tableNamesIn(t.reader, previous)
+	gained := slices.DeleteFunc(tableNamesIn(t.reader, t.reader.release), func(name string) bool {
+		_, isTower := t.model.towers[name]
+		_, isEmbedding := t.model.options[name]
+		return isTower || isEmbedding || slices.Contains(known, name)
+	})
+	if len(known) > 0 && len(gained) > 0 {
+		return fmt.Errorf("%w: release %s has the tables %q, which %s lacks and the model does not read: start a ranker that is built as its trainer is",
+			ErrMisfit, t.reader.release, gained, previous)
+	}
+	return nil
+}
+
+// tableNamesIn returns the names, without the release, of its tables that are not retired.
+func tableNamesIn(reader *Reader, release string) (names []string) {
+	for _, table := range reader.Tables() {
+		if name, _ := catalog.SplitName(table.Name); table.Release() == release && !table.Retired {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // checkSizes is for the embeddings whose options no tower records, as in a release that was imported.

@@ -177,3 +177,23 @@ func TestARefreshTakesAShorterValidityThanTheTowersHad(t *testing.T) {
 		}
 	}
 }
+
+func TestTowersStayWithTheirReleaseIfTheLiveOneHasATableThatTheModelDoesNotRead(t *testing.T) {
+	brands := Table{Name: "brands", Format: FP16, Dimension: 1}
+	brandsOfV2 := Table{Name: "brands@v2", Format: FP16, Dimension: 1}
+	for release, more := range map[string][]Table{"base": {brandsOfV2}, "v2": {brands, brandsOfV2}} {
+		towers, host := loadedTowers(t)
+		host.change(func() { host.itemsOfV2 = 10 })
+		view := *towers.reader.routes.Load()
+		view.tables = slices.Concat(towerTables, more)
+		view.releases = releases{confirmed: true, region: "here", all: []*freshetv1.Release{
+			{Name: "base", State: freshetv1.ReleaseState_RELEASE_STATE_COMPLETE},
+			{Name: "v2", State: freshetv1.ReleaseState_RELEASE_STATE_COMPLETE, LiveIn: []string{"here"}},
+		}}
+		towers.reader.routes.Store(&view)
+		next, err := towers.Refresh(t.Context())
+		if next.Reader().Release() != release || errors.Is(err, ErrMisfit) != (release == "base") {
+			t.Errorf("with the further tables %v, the towers are of %s, with the error %v", more, next.Reader().Release(), err)
+		}
+	}
+}

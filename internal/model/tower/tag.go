@@ -13,6 +13,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"regexp"
 
 	"github.com/zeebo/xxh3"
 
@@ -106,7 +107,20 @@ func RecordIn(tags []Tag) (Record, error) {
 	if err != nil {
 		return nil, err
 	}
+	if text, err = io.ReadAll(io.LimitReader(unpacked, maxRecordBytes)); err != nil {
+		return nil, err
+	}
 	var record Record
-	err = json.NewDecoder(io.LimitReader(unpacked, maxRecordBytes)).Decode(&record)
+	err = json.Unmarshal(stringOrNonFinite.ReplaceAllFunc(text, quoted), &record)
 	return record, err
+}
+
+// Python writes a number that is not finite as a bare word, which is no JSON. A Record has that word as a string.
+var stringOrNonFinite = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|-?Infinity|NaN`)
+
+func quoted(word []byte) []byte {
+	if word[0] == '"' {
+		return word
+	}
+	return []byte(`"` + string(word) + `"`)
 }
