@@ -330,3 +330,11 @@ def test_the_stand_ins_renormalise_as_pytorchs_do(publisher, reader, eventually,
     ids = torch.randint(ROWS, (4, 3))
     expected = real(ids)
     eventually(lambda: torch.allclose(stand_in(ids), expected))
+
+
+def test_a_tower_with_a_float64_tensor_is_refused_unless_it_may_be_rounded(publisher):
+    tower = nn.Linear(4, 1)
+    tower.register_buffer("newest", torch.tensor(1_800_000_060, dtype=torch.float64))
+    with pytest.raises(ValueError, match="has a float64 tensor"):
+        freshet.torch.attach(publisher, [], {"tower": tower})
+    freshet.torch.attach(publisher, [], {"tower": tower}, round_towers=True).close()

@@ -62,7 +62,14 @@ def check_rounding(
 
 def check_exact(table: Table, tensors: Iterable[torch.Tensor]) -> None:
     """No limit on the weights bounds the error of a score: an input in the thousands multiplies it by as much."""
-    keeps_them = table.format is Format.FP32 or all(tensor.dtype == _DTYPES.get(table.format) for tensor in tensors)
+    dtypes = {tensor.dtype for tensor in tensors}
+    if torch.float64 in dtypes:
+        raise ValueError(
+            f"the module for table {table.name!r} has a float64 tensor, and rankers would get it as float32, which "
+            "moves a Unix time by up to a minute: make it float32, or a constant with persistent=False. Or attach "
+            "with round_towers=True, if seven digits are enough"
+        )
+    keeps_them = table.format is Format.FP32 or dtypes <= {_DTYPES.get(table.format)}
     if not keeps_them or table.precision is Precision.FIXED:
         raise ValueError(
             f"table {table.name!r} would round its module's weights, which can move scores far: give it format fp32 "
