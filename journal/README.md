@@ -53,7 +53,9 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A ranker scores as its trainer does, or something raises](scoring-as-the-trainer.md)
 - [A call that reads a replaced weight raises](replaced-weights.md)
 - [A call is traced from where it takes a weight](tracing-from-a-taking.md) (replaced)
-- [The Go reader as a C library](a-c-library.md)
+- [A copy of a model has a lifetime](a-copy-has-a-lifetime.md)
+- [The Go reader as a C library](a-c-library.md), which [waits to be called](a-library-that-waits-to-be-called.md)
+- [The order of a publisher's batches](the-order-of-a-publishers-batches.md)
 - [A cache outside the model is judged where it is read](caches-outside-the-model.md)
 - [No rule by behaviour finds every stale cache, or every checkpoint of another run](no-rule-by-behaviour.md)
 - [Tries at breaking the mirror, the import and the ranker](tries-against-the-adapters.md)

@@ -511,14 +511,16 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1160: [Copies of one append filled a slow follower's connection](1160-probes-fill-the-connection.md)
 - 1161: [A slow stand-in kept seven groups, because too many of its peers were unwell](1161-slow-stand-in-keeps-its-groups.md)
 - 1162: [The warning of lost large packets outlasts the fault by a minute](1162-warning-outlasts-lost-packets.md) (open)
-- 1170: [A publisher with many open calls gets its refusals slowly](1170-refusals-come-one-at-a-time.md) (open)
+- 1170: [A publisher with many open calls gets its refusals slowly](1170-refusals-come-one-at-a-time.md)
 - 901: [A few lookups with short deadlines made an idle host seem overloaded](901-hasty-lookups-hold-back-others.md)
 - 902: [A writer that shared hot rows with another hardly cleared its backlog](902-overtaken-lane-shrinks-its-window.md)
 - 930: [A host's lookups are slow while it replays the log](930-slow-lookups-during-a-replay.md)
 - 1201: [A killed trainer's late requests replaced its successor's rows](1201-killed-trainer-lands-over-its-successor.md)
 - 1202: [A killed trainer's last step landed over a standby's mirror](1202-killed-trainer-lands-over-a-standbys-mirror.md)
 - 1203: [Trainers that shared rows deadlocked a group](1203-trainers-that-share-rows-deadlock.md)
+- 1204: [The rest of a large batch landed over a later batch of the same publisher](1204-batch-lands-over-a-later-batch.md)
 - 1205: [A killed caller's `Publish` without `lifetime_ms` overwrote a later row](1205-plain-publish-without-a-lifetime.md)
+- 1206: [Refusals came seven a second, and good batches waited behind them](1206-good-batches-wait-behind-refusals.md)
 - 1207: [A repeat got another version than its original](1207-repeat-gets-another-version.md)
 - 1208: [A slow request that created a row was refused every time](1208-slow-request-with-a-new-id.md)
 - 1209: [After many refusals, unchanged rows got new versions](1209-refusals-renew-unchanged-rows.md)
@@ -533,9 +535,22 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1231: [An import that a rollback shut out left its tables open, and a killed one raised no warning](1231-refused-import-leaves-tables-open.md)
 - 1241: [A restart without a checkpoint, or with another run's, replaced the live model](1241-restart-replaces-the-live-model.md)
 - 1242: [After a rescue, `attach` refused the live checkpoint and accepted untrained weights](1242-seed-accepted-after-a-rescue.md)
+- 1243: [A `Ranker` scored with cached rows past the bound if no tower changed](1243-cached-rows-outlive-the-bound.md)
+- 1244: [A frozen layer outside the towers was served untrained](1244-frozen-layer-served-untrained.md)
+- 1245: [Changes in place to a tensor in `fixed` were never served](1245-fixed-tensor-changes-not-served.md)
+- 1246: [A slow call scored with a tower that had passed the bound](1246-slow-call-ends-past-the-bound.md)
 - 1252: [A function named `train_step(optimizer, ...)` stopped the mirror](1252-training-function-taken-for-an-optimizer.md)
+- 1254: [An idle `Ranker` grew without bound](1254-idle-ranker-grows.md)
 - 1255: [The live run's own checkpoint was refused](1255-own-checkpoint-refused.md)
+- 1301: [`freshet_wait` returned rows that had passed the bound](1301-wait-returns-stale-rows.md)
+- 1302: [Towers kept a bound that had been lowered](1302-towers-keep-a-lowered-bound.md)
+- 1303: [Linking `libfreshet` let a blocked signal kill the ranker](1303-linking-the-library-harms-the-ranker.md)
+- 1304: [Starting Java's profiler crashed a Java ranker, and so did SIGPIPE at its default](1304-a-profiler-crashes-the-ranker.md)
+- 1420: [A C or Go ranker followed a release that had an extra table](1420-c-ranker-follows-an-extra-table.md)
 - 1421: [A restart without a checkpoint replaced the live model, if no trained row was in the sample](1421-trained-rows-outside-the-sample.md)
+- 1423: [A persistent buffer of integers outside the towers was served untrained](1423-integer-buffer-outside-a-tower.md)
+- 1424: [A tower's float64 tensors were rounded with no refusal](1424-float64-tower-is-rounded.md)
+- 1426: [C and Go rankers could not load a tower whose embedding had `norm_type=inf`](1426-infinite-option-in-a-record.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
