@@ -39,7 +39,7 @@ A model first tried these in a throw-away random model of one group, in which th
 
 ## Tests
 
-[`internal/simulation/order`](../internal/simulation/order/doc.go) runs the real judge, entries and ledgers through kills, changes of leader, reloads from images that ran ahead, deletes and the capacity. Its checker searches for a legal order, and knows nothing of tickets. The archive `4783cbfe-yields` has yielded rows in its checkpoints and its logs.
+[`internal/simulation/order`](../internal/simulation/order/doc.go) runs the real judge, entries and ledgers through kills, changes of leader, reloads from images that ran ahead, deletes and the capacity. Its checker searches for a legal order, and knows nothing of tickets. The archive `4783cbfe-yields` has yielded rows in its logs, and `yield_test.go` loads an image with them.
 
 ## Costs
 

@@ -14,10 +14,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
 
+	"google.golang.org/grpc"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 )
 
@@ -27,6 +31,7 @@ var (
 	firstPort = flag.Int("port", 0, "the first of six ports")
 	oldest    = flag.Bool("oldest", false, "do without `freshet init`, rounded tables and relays that serve")
 	rescues   = flag.Bool("rescues", false, "lose publishes twice, and bring them back by an override and a salvage")
+	yields    = flag.Bool("yields", false, "also have a slow writer yield rows to another, which only 4783cbfe does")
 	loads     = flag.Bool("loads", false, "also kill an import into base, complete a release v2, and kill an import into v3")
 )
 
@@ -153,7 +158,45 @@ func train(round uint64) {
 		}
 		publish(publisher, batch)
 	}
+	if *yields {
+		yieldRow(publisher, 100+round)
+	}
 	await(checkHost)
+}
+
+// yieldRow has a slow writer publish a row, while another does so each time that a copy is on its way.
+func yieldRow(fast *client.Publisher, id uint64) {
+	newValue := func() client.Batch {
+		return client.Batch{Table: "users", IDs: []uint64{id}, Values: client.Encode(nil, fast.Tables()[slices.IndexFunc(fast.Tables(), isUsers)].Format, weights(4))}
+	}
+	publish(fast, newValue())
+	overtake := func(ctx context.Context, d *grpc.StreamDesc, c *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+		stream, err := open(ctx, d, c, method, options...)
+		return overtakenStream{stream, func() { publish(fast, newValue()) }}, err
+	}
+	slow, err := client.NewPublisher(ctx, []string{addresses["origin-1"]}, "slow", grpc.WithChainStreamInterceptor(overtake))
+	must(err)
+	defer slow.Close()
+	versions, err := slow.Publish(ctx, newValue())
+	must(err)
+	if versions[0] >= rows["users"][id].Version {
+		log.Fatal("the slow writer has not yielded its row")
+	}
+}
+
+func isUsers(table client.Table) bool { return table.Name == "users" }
+
+// overtakenStream calls a function before each request with rows leaves.
+type overtakenStream struct {
+	grpc.ClientStream
+	overtake func()
+}
+
+func (s overtakenStream) SendMsg(message any) error {
+	if request, ok := message.(*freshetv1.PublishToGroupRequest); ok && request.Rows != nil {
+		s.overtake()
+	}
+	return s.ClientStream.SendMsg(message)
 }
 
 // weights lie on the grid of the rounded table, so they are published as they are.
