@@ -38,11 +38,20 @@ func (c *plainClient) publish(ctx context.Context, rows *freshetv1.Rows, stamp *
 		response, err := c.Publish(ctx, &freshetv1.PublishRequest{Rows: rows, Stamp: stamp, Expires: c.expiry(ctx)}, grpc.Trailer(&trailer))
 		readings := trailer.Get("freshet-clock")
 		if len(readings) == 0 {
+			c.hear(response.GetNow())
 			return response.GetVersions(), err
 		}
+		now := &freshetv1.ClockReading{}
+		get(fmt.Sscan(readings[0], &now.Clock, &now.Milliseconds))
+		c.hear(now)
+	}
+}
+
+// hear takes a reading that has just arrived, if there is one.
+func (c *plainClient) hear(now *freshetv1.ClockReading) {
+	if now != nil {
 		c.mu.Lock()
-		get(fmt.Sscan(readings[0], &c.clock, &c.milliseconds))
-		c.heardAt = time.Now()
-		c.mu.Unlock()
+		defer c.mu.Unlock()
+		c.clock, c.milliseconds, c.heardAt = now.Clock, now.Milliseconds, time.Now()
 	}
 }

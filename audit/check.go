@@ -56,7 +56,10 @@ type findings struct {
 	writes [][]write // By row.
 	facts  [][]fact  // By row, in order of version.
 
+	sighted map[Seen]bool // The values that answers had.
+
 	acknowledged, checked int
+	putBacks              int // Versions that only a put-back explains.
 	excused               int // Lookups that lacked rows which steady hosts refused for a moment.
 	readyForOthers        int // Probes that passed while base was refused and another model was not.
 	stalest               time.Duration
@@ -69,6 +72,7 @@ func check(r *Record) *findings {
 	v := &findings{Record: r, breaches: map[string][]string{}, counts: map[string]int{}}
 	slices.SortStableFunc(r.Answers, func(a, b Answer) int { return cmp.Compare(a.Sent, b.Sent) })
 	v.learnFromWriters()
+	v.noteSightings()
 	v.learnFromReaders()
 	v.checkOrder()
 	v.checkRepeats()
@@ -126,6 +130,9 @@ func (v *findings) print(w io.Writer) (status int) {
 		seconds(v.stalest), v.Bound, 100*v.fullest, v.fullestLink, len(v.Failures), v.Lookups, v.outages(), seconds(v.Lateness))
 	if len(v.Paces) > 0 {
 		fmt.Fprintf(w, "the link ran at most %s ahead of its pace, of %v\n", seconds(v.furthestAhead), mostAhead)
+	}
+	if v.putBacks > 0 {
+		fmt.Fprintf(w, "%d versions were those of put-backs\n", v.putBacks)
 	}
 	if v.excused > 0 {
 		fmt.Fprintf(w, "%d lookups lacked rows that their hosts refused between two sweeps\n", v.excused)

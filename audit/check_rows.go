@@ -87,7 +87,7 @@ func (v *findings) learn(f fact) {
 }
 
 // learnFromReaders checks that each value that was seen had been published, with that version.
-// A value with no acknowledgement must be from a publish whose outcome was unknown, or have its version from an override.
+// A value with no acknowledgement must be from a publish whose outcome was unknown, or have its version from an override or a put-back.
 func (v *findings) learnFromReaders() {
 	for _, a := range v.Answers {
 		for _, s := range a.Rows {
@@ -99,7 +99,7 @@ func (v *findings) learnFromReaders() {
 				v.explain(a, s)
 			} else if f := &v.facts[s.Row][i]; f.Hash != s.Hash {
 				v.breach("published", "%s answered %v for %s at %s, but that version is %v", v.Hosts[a.Host].Name, s, v.name(s.Row), seconds(a.Got), f.Seen)
-			} else if f.sent > a.Got && !(v.rounded(s.Row) && v.origin(a, s) != nil) {
+			} else if f.sent > a.Got && !(v.rounded(s.Row) && (v.origin(a, s) != nil || v.loserBefore(a, s) != nil)) {
 				v.breach("published", "%s answered %v for %s at %s, before it was sent", v.Hosts[a.Host].Name, s, v.name(s.Row), seconds(a.Got))
 			} else {
 				f.known = min(f.known, a.Got)
@@ -171,7 +171,11 @@ func (v *findings) origin(a Answer, s Seen) *write {
 }
 
 func (v *findings) explain(a Answer, s Seen) {
-	w := v.origin(a, s)
+	w, loser := v.origin(a, s), v.loserBefore(a, s)
+	if loser != nil && (w == nil || loser.acked && loser.version == s.Version-1) {
+		v.learnPutBack(a, s, loser)
+		return
+	}
 	if w == nil {
 		v.breach("published", "%s answered %v for %s at %s, which was never published so", v.Hosts[a.Host].Name, s, v.name(s.Row), seconds(a.Got))
 		return
@@ -186,13 +190,13 @@ func (v *findings) explain(a Answer, s Seen) {
 	if overridden && w.acked {
 		// An override may bring back an older value only in place of ones that were lost.
 		for _, f := range v.facts[s.Row] {
-			if f.Version > w.version && f.Version/era < s.Version/era && f.Hash != s.Hash && !f.unsure && !v.rewritten(s, f) && !v.resumedWithout(w, f) {
+			if f.Version > w.version && f.Version/era < s.Version/era && f.Hash != s.Hash && !f.unsure && !v.rewritten(s, f) && !v.resumedWithout(w, f) && !v.mayBeBeaten(f, s.Hash) {
 				v.breach("durable", "after an override %s answered %v for %s, which was published as %d, though %v was safe by %s",
 					v.Hosts[a.Host].Name, s, v.name(s.Row), w.version, f.Seen, seconds(f.known))
 			}
 		}
 	}
-	if w.version == 0 && !overridden && !v.rounded(s.Row) {
+	if w.version == 0 && !overridden && !v.rounded(s.Row) && loser == nil {
 		w.version = s.Version
 	}
 	i, _ := v.find(s.Row, s.Version)
@@ -315,7 +319,7 @@ func (v *findings) checkAbsence(a Answer, s Seen) {
 	i, _ := v.find(s.Row, s.Version+1)
 	for i--; i >= 0 && v.facts[s.Row][i].Hash != 0; i-- {
 		f := v.facts[s.Row][i]
-		if f.unsure {
+		if f.unsure || f.Version < s.Version && v.mayBeBeaten(f, 0) {
 			continue
 		}
 		mayHaveDeleted := func(w write) bool {

@@ -23,7 +23,7 @@ func (v *findings) checkExport(a Answer) {
 	for row, facts := range v.facts {
 		var last fact
 		for _, f := range facts {
-			if f.known < a.Sent && !f.unsure {
+			if f.known < a.Sent && !f.unsure && (seen[row] || !v.mayBeBeaten(f, 0)) {
 				last = f
 			}
 		}
