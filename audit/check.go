@@ -24,6 +24,7 @@ var promises = map[string]string{
 	"budget":     "P5",
 	"pace":       "P5",
 	"order":      "P12 P16 P17",
+	"killed":     "P116",
 	"retry":      "P12",
 	"fencing":    "P13 P93",
 	"late":       "P7 P56",
@@ -75,6 +76,7 @@ func check(r *Record) *findings {
 	v.noteSightings()
 	v.learnFromReaders()
 	v.checkOrder()
+	v.checkKilled()
 	v.checkRepeats()
 	v.checkHosts()
 	v.checkProbes()

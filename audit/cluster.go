@@ -55,6 +55,7 @@ type layout struct {
 	ballast         int           // The rows of a further table. See ballast.go.
 	sparse          int           // Further tables of a few rows, which begin empty and in no file. See sparse.go.
 	guards          bool          // Every table has limits, and a further writer breaks them. See guards.go.
+	inherited       bool          // A further table is for trainers that are killed. See killed.go.
 	expiry          bool          // A further table has a ttl. See expiry.go.
 	ads             bool          // There is a second model. See two_models.go.
 	operatedTables  [2]string     // Those of two further models, if there are any. See lifecycle.go.

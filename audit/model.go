@@ -106,6 +106,9 @@ func newModel(random *rand.Rand, l layout) *model {
 			m.tables[i].guarded = true
 		}
 	}
+	if l.inherited {
+		m.tables = append(m.tables, inheritedTable)
+	}
 	if l.expiry {
 		m.tables = append(m.tables, expiringTable)
 	}

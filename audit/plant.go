@@ -89,6 +89,11 @@ var plants = []plant{
 		f := t.facts[hotRow(t)][0]
 		r.Batches = append(r.Batches, &Batch{Writer: "ghost", Rows: []int32{f.Row}, Hashes: []uint64{1}, Versions: []uint64{f.Version - 1}, Sent: r.Settled, Done: r.Settled})
 	}},
+	{"killed", "a value that lands over a write which began after its trainer's death", func(r *Record, t *findings) {
+		f := lastFact(t, hotRow(t))
+		r.Batches = append(r.Batches, &Batch{Writer: "ghost", Rows: []int32{f.Row}, Hashes: []uint64{1}, Sent: 1, Killed: 2, Done: never})
+		answer(r, aHost, r.Settled+time.Hour, Seen{f.Row, f.Version + 1000, 1})
+	}},
 	{"retry", "a repeat that gets a new version", func(r *Record, t *findings) {
 		i := slices.IndexFunc(r.Repeats, func(repeat Repeat) bool { return !t.rounded(r.Batches[repeat.Batch].Rows[0]) })
 		r.Repeats[i].Versions[0]++

@@ -283,7 +283,9 @@ func (r *run) sweepOrigin() {
 		}
 	}
 	for p := 0; sleep(r.ctx, 80*time.Millisecond); p = (p + 1) % partitions {
-		read(p)
+		if !r.originUnread.Load() {
+			read(p)
+		}
 	}
 	for p := range partitions {
 		for range lastReads {

@@ -106,6 +106,7 @@ type Batch struct {
 	Versions        []uint64 // Zero, or nil, where there was no acknowledgement.
 	Impatient       bool     // Given a short timeout on purpose.
 	Fenced          bool
+	Killed          moment  // When its trainer was killed, and sent nothing more, or zero.
 	Forbidden       []int32 // The rows that share a request with one that breaks a guard.
 	Err             string
 }

@@ -178,6 +178,7 @@ var scenarios = []scenario{
 	{name: "reshard-in-chaos", about: "a region goes to another number of shards, while its nodes come back on bad folders", layout: with(direct, small, longBound), play: reshardInChaos},
 	{name: "lower-bound", about: "a bound that was off is made short; folders from before come back in parts that are cut off for longer", layout: with(either, small, shortBound, noBound), play: lowerBound},
 	{name: "odd-shapes", about: "all kinds of fault, with from 3 to 61 partitions that divide evenly among neither groups nor shards", layout: oddShape, play: chaos},
+	{name: "killed-trainers", about: "trainers are killed with requests on their way, and a successor takes their rows; nothing reads the origin", layout: with(direct, small, threeOrigins, withInherited), play: killedTrainers},
 	{name: "unstamped", about: "publishes without a stamp, and malformed ones, while origin nodes lose each other's answers", layout: with(direct, small, careless), play: func(r *run) {
 		r.chaos(length*3/4, 1, []mischief{breakConnections("origin"), isolate("origin")}, []mischief{restart("origin"), sicken("origin"), loseAcknowledgements})
 	}},
