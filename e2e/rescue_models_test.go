@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
@@ -46,9 +47,15 @@ func TestARescueOfTwoModelsKeepsEachApart(t *testing.T) {
 
 	folders := []string{export}
 	for _, aside := range c.quarantineFolders(c.Relays["europe"]...) {
-		withoutCatalog := filepath.Join(t.TempDir(), "copy")
-		c.must(os.CopyFS(withoutCatalog, os.DirFS(aside)))
-		folders = append(folders, withoutCatalog)
+		copied := filepath.Join(t.TempDir(), "copy")
+		c.must(os.CopyFS(copied, os.DirFS(aside)))
+		folders = append(folders, copied)
+	}
+	if rows := c.salvageLossRows(c.mustSalvage(folders[1:], "--partial"), "items@ads-v2"); rows != 100 {
+		t.Errorf("a salvage of the copied folders has %d rows of the release", rows)
+	}
+	for _, copied := range folders[1:] { // as 4783cbfe left them
+		c.must(os.Remove(filepath.Join(copied, checkpoint.CatalogFile)))
 	}
 	ofBase := c.mustSalvage(folders, "--partial", "--release", "ads-v2", "--model", "base")
 	if rows := c.salvageLossRows(ofBase, "items@ads-v2"); rows != 0 {

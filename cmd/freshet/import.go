@@ -88,6 +88,7 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	job := snapshot.Import{
 		Origin: origin, Release: c.Release, Tables: c.Table, Renames: c.Rename, Others: c.Others, Exact: c.Exact,
 		BytesPerSecond: float64(rate) / 8, Doubtful: c.choice(), TakeUnproven: c.Unproven == "take", Progress: progress,
+		KeepDoubtful: c.Doubtful == "keep", KeepUnproven: c.Unproven == "keep",
 		Open: c.openWriter, DryRun: c.DryRun, Name: c.Writer, Unpaced: c.Unpaced,
 		Ignore: c.Ignore, Ranks: c.Ranks, Int8Layout: c.Int8Layout, Layouts: c.Layout, IgnoreTimes: c.IgnoreTimes, NewLayout: c.NewLayout,
 		RoundTowers: c.RoundTowers, AnyColumnOrder: c.AnyColumnOrder,

@@ -3,13 +3,17 @@ package origin
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
@@ -104,6 +108,18 @@ func (o *origin) writeQuarantine(now time.Duration, state group.QuarantinedState
 	id := o.cluster.ID()
 	if err := disk.WriteClusterID(folder, id); err != nil {
 		return err
+	}
+	if known := o.replica.SignedCatalog(); known != nil { // a salvage needs it for the names of a release's tables
+		err := checkpoint.Write(folder, checkpoint.CatalogFile, checkpoint.CatalogLabel(o.watcher.Current().Fingerprint(), id), func(w io.Writer) error {
+			encoded, err := proto.Marshal(known)
+			if err == nil {
+				_, err = w.Write(encoded)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
 	}
 	return o.ledgers[state.Group].QuarantineIn(now, state, folder, o.quarantines.owner, id)
 }

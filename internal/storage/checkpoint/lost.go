@@ -157,7 +157,7 @@ func (c *Cache) Quarantine(copyID partition.CopyID, state, outgrown string, copy
 			continue
 		}
 		id := c.ClusterID()
-		if err := errors.Join(disk.Sign(folder, c.self), disk.WriteClusterID(folder, id)); err != nil {
+		if err := errors.Join(disk.Sign(folder, c.self), disk.WriteClusterID(folder, id), c.copyCatalog(folder)); err != nil {
 			return err
 		}
 		err = Write(folder, fileName(copyID), label(c.self, id, copyID), func(w io.Writer) error {
@@ -175,6 +175,24 @@ func (c *Cache) Quarantine(copyID partition.CopyID, state, outgrown string, copy
 		return err
 	}
 	return fmt.Errorf("partition %v is set aside %d times already: salvage what you need of the folders %s*, and delete them", copyID, maxQuarantined, quarantinePrefix)
+}
+
+// copyCatalog lets a folder be salvaged on another machine, since only a catalog has the names of a release's tables.
+// The rows matter more, so one that cannot be read is left out, and the salvage then asks for the names.
+func (c *Cache) copyCatalog(into disk.FS) error {
+	file, err := c.folder.Open(CatalogFile)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	contents, err := io.ReadAll(file)
+	if err != nil {
+		return nil
+	}
+	return disk.Replace(into, CatalogFile, func(w io.Writer) error {
+		_, err := w.Write(contents)
+		return err
+	})
 }
 
 // QuarantineFolders names the folders in which rows are quarantined.

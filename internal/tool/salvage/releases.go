@@ -20,7 +20,7 @@ import (
 // No configuration names the tables of a release, and stored rows carry only their table's shape and a hash of its name.
 // The names come from the folders' catalogs, or else from the operator. Rows for which there is none stop the salvage.
 
-// readCatalog learns from a relay's or host's folder. Quarantined rows have no catalog, but lie within a folder that has.
+// readCatalog learns from a relay's or host's folder. Rows that 4783cbfe has set aside have no catalog, but may still lie within a folder that has.
 func (f *Folders) readCatalog(folder disk.FS) {
 	node := f.newNode()
 	defer node.Close()

@@ -64,6 +64,10 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
+	all, err := e.allTables(ctx)
+	if err != nil {
+		return nil, err
+	}
 	lock, err := e.Folder.Lock()
 	if errors.Is(err, disk.ErrLocked) {
 		return nil, fmt.Errorf("another process is writing to %s: wait for it, or use another folder", e.Folder)
@@ -85,12 +89,15 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 	if err := e.exportUnderOneReceipt(ctx, tables, pieces); err != nil {
 		return nil, err
 	}
-	manifest := &Manifest{Layout: e.Salvage.layout(), Cluster: e.cluster(), Partitions: partitions, Live: live, Salvage: e.Salvage}
+	manifest := &Manifest{Layout: e.Salvage.layout(), Cluster: e.cluster(), Partitions: partitions, AllTables: all, Live: live, Salvage: e.Salvage}
 	if e.Salvage != nil {
 		manifest.Salvage.HasOutlived = e.Salvage.HasDeletes
 	}
 	for _, table := range tables {
 		manifest.Tables = append(manifest.Tables, table.Name)
+		if table.Retired {
+			manifest.Retired = append(manifest.Retired, table.Name)
+		}
 		for p := range partitions {
 			manifest.Pieces = append(manifest.Pieces, pieces[slice{table, p}]...)
 		}
@@ -127,6 +134,21 @@ func (e Export) chooseTables(ctx context.Context) ([]client.Table, error) {
 		return nil, err
 	}
 	return choose(tables, e.Tables)
+}
+
+// allTables names the source's tables that are in use, whichever were chosen.
+func (e Export) allTables(ctx context.Context) (names []string, _ error) {
+	whole := Export{Origin: e.Origin}
+	if past, isPast := e.Origin.(*Past); isPast {
+		whole.Origin = past.Origin
+	}
+	tables, err := whole.chooseTables(ctx)
+	for _, table := range tables {
+		if !table.Retired {
+			names = append(names, table.Name)
+		}
+	}
+	return names, err
 }
 
 // cluster includes the id, so that an export never goes on from files of an earlier cluster of the same name.

@@ -73,9 +73,12 @@ func (e *Exported) ModelOf(name string) (_ partition.Model, known bool) {
 	return model, err == nil && e.manifest.Pieces[i].Model != ""
 }
 
-// TableID returns the identity of one of those, going by the weights or the dense layers in its first file that has any.
+// TableID returns the identity of one of the snapshot's tables, going by the weights or the dense layers in its files. It fails for an empty dense one.
 func (e *Exported) TableID(name string) (row.Table, error) {
 	i := slices.IndexFunc(e.manifest.Pieces, func(piece Piece) bool { return piece.Table == name && piece.Rows > 0 })
+	if i < 0 {
+		i = slices.IndexFunc(e.manifest.Pieces, func(piece Piece) bool { return piece.Table == name })
+	}
 	piece := e.manifest.Pieces[i]
 	s := &source{path: paths.Join(e.folder, piece.File), listed: &piece}
 	if err := s.readHeader(); err != nil {
@@ -89,7 +92,10 @@ func (e *Exported) TableID(name string) (row.Table, error) {
 			if tensor.Name != name+".weight" {
 				return row.NewTable(name, row.Format(format), 0), nil
 			}
-			if dimension := weight.Count(row.Format(format), int(tensor.Bytes)/piece.Rows); dimension > 0 && dimension <= row.MaxDimension {
+			if len(tensor.Shape) != 2 {
+				continue
+			}
+			if dimension := weight.Count(row.Format(format), int(tensor.Shape[1])*row.Format(format).WeightBytes()); dimension > 0 && dimension <= row.MaxDimension {
 				return row.NewTable(name, row.Format(format), dimension), nil
 			}
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/network/answer"
+	"github.com/larkfeed/freshet/internal/tool/paths"
 )
 
 // Others says what becomes of a table's rows that the files do not have.
@@ -69,6 +70,8 @@ type Import struct {
 	Doubtful freshetv1.RescueRequest_Doubtful
 	// TakeUnproven has a merge or a rebase publish the rows that it would otherwise count as Unproven.
 	TakeUnproven bool
+	// KeepDoubtful and KeepUnproven say that the operator has chosen to leave those rows as the origin has them.
+	KeepDoubtful, KeepUnproven bool
 	// DeleteUnknown has Redelete delete the rows that it would otherwise count as kept.
 	DeleteUnknown bool
 	// Name is what the cluster's status calls the import.
@@ -126,9 +129,9 @@ type importer struct {
 	rollback bool
 	// wasEmpty is from findEmptyTables.
 	wasEmpty map[client.Table]bool
-	// leaving and wasRefused are from findLeavingTables.
-	leaving    []string
-	wasRefused map[string]bool
+	// leaving, wasRefused and wasLive are from findLeavingTables.
+	leaving             []string
+	wasRefused, wasLive map[string]bool
 
 	mu       sync.Mutex
 	outcomes []Outcome
@@ -143,12 +146,17 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 		return nil, err
 	}
 	defer ids.file.Close()
+	m.Paths = paths.ResolveFolders(m.Paths)
 	m.cluster = Export{Origin: m.Origin}.cluster()
 	tables, err := m.intoRelease(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was published: %w", err)
 	}
 	files, err := m.survey(tables)
+	if err == nil {
+		defer files.close()
+		err = files.holdOpen()
+	}
 	if err == nil {
 		err = m.checkReleaseNamed(files)
 	}
@@ -208,7 +216,7 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 	if err := run.restoreSwitches(ctx, files); err != nil {
 		return nil, fmt.Errorf("all rows were published, but the release that the export was serving is not live: %w", err)
 	}
-	if err := run.giveReceipts(ctx, files, record, isLeaving); err != nil {
+	if err := run.giveReceipts(ctx, files, record, func(table string) bool { return isLeaving(table) && !run.awaitsOperator(files, table) }); err != nil {
 		return nil, err
 	}
 	return run.outcomes, run.checkServed(ctx, files)

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 	"github.com/larkfeed/freshet/internal/tool/paths"
 )
@@ -43,6 +45,9 @@ type Manifest struct {
 	// Tables includes those that have no rows.
 	Tables []string `json:"tables"`
 	Pieces []Piece  `json:"files"`
+	// AllTables has the cluster's tables that were in use, whether or not they were asked for, and Retired those of Tables that took no publishes. 4783cbfe recorded neither.
+	AllTables []string `json:"all_tables,omitempty"`
+	Retired   []string `json:"retired,omitempty"`
 	// Live has the regions of each release that was live when the export began. Earlier versions of Freshet do not record it.
 	Live map[string][]string `json:"live,omitempty"`
 	// Salvage is nil for an export.
@@ -62,6 +67,8 @@ type Piece struct {
 	// Receipt is the revision of the table's receipt when the rows were read, and Options what that carried, in base64.
 	Receipt uint64 `json:"receipt,omitzero"`
 	Options string `json:"options,omitempty"`
+	// ByReceipt says that Release was read from the table's receipt. Exports by 4783cbfe show that only by a Receipt, and earlier ones had none.
+	ByReceipt bool `json:"by_receipt,omitzero"`
 	// Each row is in the state that it had at some version from First to Last.
 	First uint64 `json:"first_version,string"`
 	Last  uint64 `json:"last_version,string"`
@@ -80,8 +87,27 @@ type Piece struct {
 	inEval       bool
 }
 
+// showsWhole reports whether the piece's table had a receipt when it was read. Before there were receipts, every table of a live release was called complete.
+func (p Piece) showsWhole() bool { return p.Release == wasComplete && (p.ByReceipt || p.Receipt != 0) }
+
 func (m *Manifest) listsAsEmpty(table string) bool {
 	return slices.Contains(m.Tables, table) && !slices.ContainsFunc(m.Pieces, func(p Piece) bool { return p.Table == table && p.Rows > 0 })
+}
+
+// showsAbsent reports whether the cluster had no such table. An older snapshot shows that only if it has the table of the model's first release.
+func (m *Manifest) showsAbsent(table string, model partition.Model) bool {
+	if m.AllTables != nil {
+		return !slices.Contains(m.AllTables, table)
+	}
+	short, _ := catalog.SplitName(table)
+	return !slices.Contains(m.Tables, table) && slices.Contains(m.Tables, catalog.NameIn(model.String(), short))
+}
+
+// leavesOutTableOf reports whether the snapshot is known to have only some of a release's tables.
+func (m *Manifest) leavesOutTableOf(release string) bool {
+	return slices.ContainsFunc(m.AllTables, func(table string) bool {
+		return catalog.ReleaseOf(table) == release && !slices.Contains(m.Tables, table)
+	})
 }
 
 func (m *Manifest) write(folder disk.FS) error {

@@ -37,7 +37,7 @@ func TablesToExport(ctx context.Context, origin *client.Origin, model, release s
 	unmatched := slices.Clone(given)
 	for _, table := range tables {
 		short, _ := catalog.SplitName(table.Name)
-		namesIt := func(name string) bool { return name == short || name == table.Name }
+		namesIt := func(name string) bool { return name == short || catalog.Recorded(name) == table.Name }
 		inScope := table.Release() == release || release == "" && origin.ModelOf(table.Release()) == model
 		if inScope && (len(given) == 0 || slices.ContainsFunc(given, namesIt)) {
 			chosen = append(chosen, table.Name)

@@ -20,8 +20,7 @@ import (
 // It returns the record for giveReceipts, or nil if the import needs none.
 func (m *importer) openTables(ctx context.Context, files *contents) (_ *freshetv1.RecordLoadRequest, err error) {
 	// The salvage of a cluster's own rows is proved by `freshet reopen`, and may come while the origin can record nothing.
-	loadsNewCluster := files.salvage != nil && m.isForeign(files.salvage) && !m.DryRun && !m.Redelete
-	if m.publisher == nil && !loadsNewCluster {
+	if m.publisher == nil && !m.isRestore(files) {
 		return nil, nil
 	}
 	record := &freshetv1.RecordLoadRequest{Name: strings.TrimRight(slices.Min(m.Paths), "/"), Writer: m.Name, Replaces: m.deletesOthers(files)}
@@ -69,12 +68,21 @@ func (m *importer) openTables(ctx context.Context, files *contents) (_ *freshetv
 }
 
 // giveReceipts follows the import's last row, and ends its load of the chosen tables. It tells the operator of any that is still open.
+// No other code of an import gives a receipt.
 func (m *importer) giveReceipts(ctx context.Context, files *contents, record *freshetv1.RecordLoadRequest, isChosen func(table string) bool) error {
 	if !slices.ContainsFunc(record.GetTables(), isChosen) {
 		return nil
 	}
+	unfinished, err := m.findUnfinished(ctx, files)
+	if err != nil {
+		return fmt.Errorf("%w; the import has not been recorded: run the command again", err)
+	}
+	m.note("these tables stay open, since rows of the salvage were left out", slices.DeleteFunc(slices.Clone(unfinished), func(table string) bool { return !isChosen(table) }))
 	record = proto.CloneOf(record)
-	record.Tables = slices.DeleteFunc(record.Tables, func(table string) bool { return !isChosen(table) })
+	record.Tables = slices.DeleteFunc(record.Tables, func(table string) bool { return !isChosen(table) || slices.Contains(unfinished, table) })
+	if len(record.Tables) == 0 {
+		return nil
+	}
 	record.Finished, record.Details = true, map[string]*freshetv1.LoadedTable{}
 	exported := files.exportedDetails()
 	for i, table := range files.tables {
@@ -109,6 +117,39 @@ func (m *importer) giveReceipts(ctx context.Context, files *contents, record *fr
 		m.note(note, tablesOf[note])
 	}
 	return nil
+}
+
+// findUnfinished lists the tables for which the import's end is no evidence. Only a salvage leaves rows out. Those may still await
+// the operator's choice. And no choice makes a table whole that has never been, while the origin lacks some of the salvage's ids.
+func (m *importer) findUnfinished(ctx context.Context, files *contents) (unfinished []string, _ error) {
+	for i, table := range files.tables {
+		o := m.outcomes[i]
+		if table.Retired || o.Doubtful+o.Superseded == 0 {
+			continue
+		}
+		isUnfinished := o.Unproven > 0 && !m.KeepUnproven || o.Doubtful > 0 && m.Doubtful == freshetv1.RescueRequest_DOUBTFUL_UNSPECIFIED && !m.KeepDoubtful
+		if !isUnfinished {
+			var err error
+			if isUnfinished, err = m.lacksRowsOfFirstLoad(ctx, table); err != nil {
+				return nil, err
+			}
+		}
+		if isUnfinished {
+			unfinished = append(unfinished, table.Name)
+		}
+	}
+	return unfinished, nil
+}
+
+func (m *importer) lacksRowsOfFirstLoad(ctx context.Context, table client.Table) (bool, error) {
+	asking, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	receipts, err := m.Origin.Receipts(asking, time.Time{}, table.Name)
+	if err != nil || receipts[table.Name].GetState() != freshetv1.Receipt_STATE_FIRST_LOAD {
+		return false, err
+	}
+	difference, err := m.compareIDs(ctx, table, keepAll)
+	return difference.added > 0, err
 }
 
 func (m Import) deletesOthers(files *contents) bool {

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -19,6 +20,7 @@ func (m *Import) intoRelease(ctx context.Context) ([]client.Table, error) {
 			m.endedReleases = append(m.endedReleases, release.Name)
 		}
 	}
+	m.useFullNames(cmp.Or(m.Release, catalog.BaseRelease))
 	if m.Release == "" {
 		return m.Origin.Tables(), nil
 	}
@@ -36,16 +38,20 @@ func (m *Import) intoRelease(ctx context.Context) ([]client.Table, error) {
 		short, _ := catalog.SplitName(table.Name)
 		m.shortNames = append(m.shortNames, short)
 	}
+	return tables, nil
+}
+
+// useFullNames gives the tables in the flags the names that the cluster has for them.
+func (m *Import) useFullNames(release string) {
 	var chosen []string
 	for _, name := range m.Tables {
-		chosen = append(chosen, catalog.NameIn(m.Release, name))
+		chosen = append(chosen, catalog.NameIn(release, name))
 	}
 	layouts := map[string]string{}
 	for name, path := range m.Layouts {
-		layouts[catalog.NameIn(m.Release, name)] = path
+		layouts[catalog.NameIn(release, name)] = path
 	}
 	m.Tables, m.Layouts = chosen, layouts
-	return tables, nil
 }
 
 // inRelease turns a tensor's name such as items.weight into items@v2.weight. The longest table's name that fits counts.
@@ -97,6 +103,7 @@ func (m *Import) matchReleases(manifest *Manifest, cluster []client.Table) error
 	if len(m.Renames) > 0 {
 		return nil
 	}
+	var lacked, commands []string
 	for _, name := range others {
 		release := catalog.ReleaseOf(name)
 		exists := slices.ContainsFunc(cluster, func(table client.Table) bool { return table.Release() == release })
@@ -106,10 +113,13 @@ func (m *Import) matchReleases(manifest *Manifest, cluster []client.Table) error
 		case exists, m.Release != "", len(m.Tables) > 0:
 		case slices.Contains(m.endedReleases, release):
 			return m.errRetired(client.Table{Name: name})
-		default:
-			return fmt.Errorf("the snapshot has rows of release %s, which the cluster lacks: run `%s`, or choose others with --table",
-				release, (&Exported{m.Paths[0], manifest}).createCommand(name))
+		case !slices.Contains(lacked, release):
+			lacked, commands = append(lacked, release), append(commands, "`"+m.createCommand(manifest, name, cluster)+"`")
 		}
+	}
+	if len(lacked) > 0 {
+		return fmt.Errorf("the snapshot has rows of release %s, which the cluster lacks: run %s, or choose others with --table",
+			strings.Join(lacked, " and release "), strings.Join(commands, " and "))
 	}
 	if m.keepsFullNames && !slices.ContainsFunc(held, of(m.Release)) {
 		return fmt.Errorf("--release: the snapshot has no rows of release %s, but only of %q. To take one of those for a table of that release, "+
@@ -118,18 +128,32 @@ func (m *Import) matchReleases(manifest *Manifest, cluster []client.Table) error
 	return nil
 }
 
-// createCommand returns the command that creates a table's release again, with its model and the shapes of the tables that have rows.
-func (e *Exported) createCommand(table string) string {
-	release := catalog.ReleaseOf(table)
+// createCommand returns the command that creates a table's release again, with its model and its tables' shapes.
+func (m Import) createCommand(manifest *Manifest, table string, cluster []client.Table) string {
+	e, release := &Exported{m.Paths[0], manifest}, catalog.ReleaseOf(table)
 	command := "freshet release create " + release
-	if model, known := e.ModelOf(table); known && model != partition.BaseModel {
+	model, known := e.ModelOf(table)
+	if !known {
+		model = partition.BaseModel
+	} else if model != partition.BaseModel {
 		command += " --model " + model.String()
 	}
-	for _, name := range e.TablesWithRows() {
+	live := model.String() // a new release begins with the tables of the newest live one
+	for _, other := range m.Origin.Releases() {
+		if len(other.LiveIn) > 0 && m.Origin.ModelOf(other.Name) == model.String() {
+			live = other.Name
+		}
+	}
+	for _, given := range cluster {
+		if short, of := catalog.SplitName(given.Name); of == live && !given.Retired && manifest.showsAbsent(catalog.NameIn(release, short), model) {
+			command += " --without " + short
+		}
+	}
+	for _, name := range manifest.Tables {
 		if short, of := catalog.SplitName(name); of == release {
 			id, err := e.TableID(name)
 			switch {
-			case err != nil: // the import will name the file
+			case err != nil: // an empty dense table has no shape, and the import will name a file that is damaged
 			case id.Dense():
 				command += fmt.Sprintf(" --table %s=%s:dense", short, id.Format())
 			default:
@@ -165,16 +189,22 @@ func (m Import) checkSameTables(manifest *Manifest, blocks []*block) error {
 	return nil
 }
 
-// isSpare reports whether a snapshot's file is of an empty table that the import has no table for.
+// isSpare reports whether a snapshot's file is of an empty table that the import has no table for, or of one that was retired and still is.
 func (m Import) isSpare(manifest *Manifest, cluster []client.Table) func(*source) bool {
 	spare := map[string]bool{}
+	var retired []string
 	for _, name := range manifest.Tables {
 		into := name
 		if !m.keepsFullNames {
 			into = m.inRelease(name)
 		}
 		spare[name] = manifest.listsAsEmpty(name) && !slices.ContainsFunc(cluster, func(table client.Table) bool { return table.Name == into })
+		isInUse := func(table client.Table) bool { return table.Name == into && !table.Retired }
+		if len(m.Tables) == 0 && slices.Contains(manifest.Retired, name) && !manifest.listsAsEmpty(name) && !slices.ContainsFunc(cluster, isInUse) {
+			spare[name], retired = true, append(retired, name)
+		}
 	}
+	m.note("left out, since they were retired before the export and still are", retired)
 	return func(s *source) bool { return spare[s.listed.Table] }
 }
 

@@ -7,6 +7,7 @@ package snapshot
 //
 // Invariant: a release that a restore is to leave stays open from before its first row until after the switch. So if the restore
 // is killed, hosts refuse that release, and answer neither "not found" nor with the model from before the old cluster's last switch.
+// A salvage leaves the switch to the operator, so there the release stays open until a run that follows the switch.
 
 import (
 	"cmp"
@@ -117,6 +118,7 @@ func (r restoration) isLeaving(served *freshetv1.Release) (bool, error) {
 // plan returns, for each release that is to go live, its regions.
 func (r restoration) plan() (map[string][]string, error) {
 	switches := map[string][]string{}
+	var unchosen []error
 	for _, served := range r.releases {
 		mayLeave, err := r.mayLeave(served)
 		if err != nil {
@@ -128,14 +130,15 @@ func (r restoration) plan() (map[string][]string, error) {
 		for _, region := range served.LiveIn {
 			wanted, err := r.choose(r.candidatesBeside(served), region)
 			if err != nil {
-				return nil, err
+				unchosen = append(unchosen, fmt.Errorf("%w, and then run this command again", err))
+				break
 			}
 			if wanted != served.Name {
 				switches[wanted] = append(switches[wanted], region)
 			}
 		}
 	}
-	return switches, nil
+	return switches, errors.Join(unchosen...)
 }
 
 // candidatesBeside lists the releases of one model that the export has as live. If it does not say, any with rows may have been.
@@ -159,16 +162,16 @@ func (r restoration) choose(candidates []*freshetv1.Release, region string) (str
 	}
 	name := names[at]
 	isPart := func(piece Piece) bool { return piece.Release != wasComplete }
-	if !slices.Contains(candidates[at].LiveIn, region) && (!r.isImported(name) || slices.ContainsFunc(r.piecesOf(name), isPart)) {
+	if !slices.Contains(candidates[at].LiveIn, region) && (!r.isImported(name) || r.manifest.leavesOutTableOf(name) || slices.ContainsFunc(r.piecesOf(name), isPart)) {
 		return "", fmt.Errorf("the files do not show that they have all of release %s: if they have, or once you have imported the rest, run %s", name, switchCommands(name))
 	}
 	return name, nil
 }
 
-// piecesOf returns those of a release that have rows.
+// piecesOf returns those of a release that have rows, of tables that were in use.
 func (r restoration) piecesOf(release string) []Piece {
 	return slices.DeleteFunc(slices.Clone(r.manifest.Pieces), func(piece Piece) bool {
-		return piece.Rows == 0 || client.Table{Name: piece.Table}.Release() != release
+		return piece.Rows == 0 || slices.Contains(r.manifest.Retired, piece.Table) || client.Table{Name: piece.Table}.Release() != release
 	})
 }
 
@@ -201,9 +204,19 @@ func (m *importer) maySwitch(files *contents) bool {
 	return files.whole && files.ofAnotherCluster && !m.DryRun
 }
 
+// isRestore reports whether the import fills a cluster from another's export or salvage.
+func (m *importer) isRestore(files *contents) bool {
+	return m.maySwitch(files) || files.salvage != nil && m.isForeign(files.salvage) && !m.DryRun && !m.Redelete
+}
+
+// awaitsOperator reports whether a table is of a release that some region has yet to leave, and the import makes no switch itself.
+func (m *importer) awaitsOperator(files *contents, table string) bool {
+	return !m.maySwitch(files) && slices.Contains(m.leaving, table) && m.wasLive[catalog.ReleaseOf(table)]
+}
+
 // findLeavingTables comes before a restore's first row, and lists the tables whose receipts must wait for its switches.
 func (m *importer) findLeavingTables(ctx context.Context, files *contents) error {
-	if !m.maySwitch(files) {
+	if !m.isRestore(files) {
 		return nil
 	}
 	asking, cancel := context.WithTimeout(ctx, callTimeout)
@@ -212,7 +225,7 @@ func (m *importer) findLeavingTables(ctx context.Context, files *contents) error
 	if err != nil {
 		return err
 	}
-	m.wasRefused = map[string]bool{}
+	m.wasRefused, m.wasLive = map[string]bool{}, map[string]bool{}
 	for table, receipt := range receipts {
 		if receipt.GetState() == freshetv1.Receipt_STATE_FIRST_LOAD {
 			m.wasRefused[catalog.ReleaseOf(table)] = true
@@ -229,6 +242,7 @@ func (m *importer) findLeavingTables(ctx context.Context, files *contents) error
 		return m.hasNoRows(ctx, release)
 	}
 	for _, release := range r.releases {
+		m.wasLive[release.Name] = len(release.LiveIn) > 0
 		isLeaving, err := r.isLeaving(release)
 		if err != nil {
 			return err
@@ -257,7 +271,7 @@ func (m *importer) restoreSwitches(ctx context.Context, files *contents) error {
 	}
 	releases := slices.Sorted(maps.Keys(switches))
 	for _, release := range releases {
-		if err := m.requestSwitch(ctx, release, switches[release]); err != nil {
+		if err := m.requestSwitch(ctx, files.manifest, release, switches[release]); err != nil {
 			return fmt.Errorf("%w; to serve release %s, run %s", err, release, switchCommands(release))
 		}
 	}
@@ -284,13 +298,32 @@ func (m *importer) hasNoRows(ctx context.Context, release string) (bool, error) 
 }
 
 // requestSwitch promotes before it completes. An interrupted import then leaves the release loading, so that the next run takes it up again.
-func (m *importer) requestSwitch(ctx context.Context, release string, regions []string) error {
+func (m *importer) requestSwitch(ctx context.Context, manifest *Manifest, release string, regions []string) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if _, err := m.Origin.PromoteRelease(ctx, &freshetv1.PromoteReleaseRequest{Name: release, Regions: regions, WhenReady: true}); err != nil {
 		return err
 	}
-	return m.Origin.CompleteRelease(ctx, &freshetv1.CompleteReleaseRequest{Name: release})
+	receipts, err := m.Origin.Receipts(ctx, time.Time{})
+	if err != nil {
+		return err
+	}
+	return m.Origin.CompleteRelease(ctx, &freshetv1.CompleteReleaseRequest{Name: release, Force: manifest.vouchesForEmptyTables(release, receipts)})
+}
+
+// vouchesForEmptyTables reports whether the export is the only word that the completion of a release needs: some of its tables
+// were empty when it was served, the export has all the others too, and none is open.
+func (m *Manifest) vouchesForEmptyTables(release string, receipts map[string]*freshetv1.Receipt) (hasEmpty bool) {
+	for table, receipt := range receipts {
+		if catalog.ReleaseOf(table) != release {
+			continue
+		}
+		if !slices.Contains(m.Tables, table) || receipt.GetReason() != "" {
+			return false
+		}
+		hasEmpty = hasEmpty || m.listsAsEmpty(table)
+	}
+	return hasEmpty && len(m.Live[release]) > 0
 }
 
 func (m *importer) awaitSwitch(ctx context.Context, release string, regions []string) error {

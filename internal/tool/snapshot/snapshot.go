@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -130,7 +131,7 @@ func choose(tables []client.Table, names []string) ([]client.Table, error) {
 	}
 	wanted := map[string]bool{}
 	for _, name := range names {
-		wanted[name] = true
+		wanted[catalog.Recorded(name)] = true
 	}
 	var chosen []client.Table
 	for _, table := range tables {

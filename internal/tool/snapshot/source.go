@@ -19,8 +19,11 @@ type source struct {
 	// index is the one that lists it, if any does.
 	index  *index
 	series series
-	// first is the file as it was first opened.
-	first *paths.File
+	// first is the file as it was first opened, and target where its path led then.
+	first  *paths.File
+	target string
+	// held is nil unless the file stays open; see holdOpen.
+	held *paths.File
 	// chunks takes the place of the header in a .distcp file.
 	chunks []distcp.Chunk
 	header safetensors.Header
@@ -46,9 +49,16 @@ func (s *source) save() string {
 // isExported reports whether Freshet wrote the file.
 func (s *source) isExported() bool { return s.header.Metadata[pieceKey] != "" }
 
-// open fails if the file has been replaced or written to since it was first opened.
-func (s *source) open() (*paths.File, error) {
-	file, err := paths.Open(s.path)
+// open returns the file that was first opened. It fails if that has been written to, or has been replaced and was not held open.
+func (s *source) open() (file *paths.File, err error) {
+	if s.first == nil {
+		s.target = paths.Resolve(s.path)
+	}
+	if s.held != nil {
+		file, err = s.held.Again()
+	} else {
+		file, err = paths.Open(s.target)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -59,6 +69,29 @@ func (s *source) open() (*paths.File, error) {
 		return nil, errors.Join(errors.New("it has changed since it was checked"), file.Close())
 	}
 	return file, nil
+}
+
+// holdOpen keeps as many local files open as the process may, so that they can be read even once they are renamed, replaced or deleted.
+func (c *contents) holdOpen() error {
+	for _, s := range c.sources[:min(len(c.sources), paths.MostHeld())] {
+		if paths.InBucket(s.path) {
+			continue
+		}
+		var err error
+		if s.held, err = s.open(); err != nil {
+			return fmt.Errorf("%s: %w", s.path, err)
+		}
+	}
+	return nil
+}
+
+// close follows holdOpen.
+func (c *contents) close() {
+	for _, s := range c.sources {
+		if s.held != nil {
+			_ = s.held.Close() // it was only read
+		}
+	}
 }
 
 func (s *source) readHeader() error {

@@ -4,6 +4,7 @@ package snapshot
 // So each file records whether its table had a receipt, and which.
 //
 // Invariant: unless the operator says so, an import deletes rows only by files that were all read under one receipt.
+// The upgrade to 4783cbfe gave receipts to tables that had yet to be filled. So an empty table's counts only if the operator had completed it.
 
 import (
 	"context"
@@ -102,7 +103,7 @@ func (e Export) describeWholeness(piece *Piece, s slice) {
 		return
 	}
 	release, isOpen := e.completions[at], receipt.GetState() == freshetv1.Receipt_STATE_OPEN
-	piece.Model = release.Model
+	piece.Model, piece.ByReceipt = release.Model, true
 	switch {
 	case receipt.GetState() == freshetv1.Receipt_STATE_FIRST_LOAD, isBefore(release.Versions, s.partition, piece.First):
 		piece.Release = wasUnfinished
@@ -123,20 +124,33 @@ func (e Export) describeWholeness(piece *Piece, s slice) {
 type salvagedSource interface{ Catalog() *catalog.Catalog }
 
 // salvagedState is empty unless the folders' table was open, or their rows had not reached its receipt, by the rule of ledger.Prove.
+// A history that has forgotten a point's term proves nothing of it. A later point does, since the origin took that on top of the earlier one.
 func salvagedState(known *catalog.Catalog, s slice, followed history.History, frontier row.Version) releaseState {
 	table, _ := known.Table(s.table.Name)
 	isReached := func(m catalog.Moment) bool {
 		term := followed.TermOf(m.Version).ID
-		// After an override, `freshet reopen` has held the receipt against the rows. Older points and histories may name no term.
-		goesByVersion := m.Version < followed.Restamped || m.Term == 0 || term == 0
+		// After an override, `freshet reopen` has held the receipt against the rows. Older points name no term.
+		goesByVersion := m.Version < followed.Restamped || m.Term == 0
 		return m.Version <= frontier && (goesByVersion || term == m.Term && !m.NeedsTag())
+	}
+	momentsOf := func(point catalog.Point) []catalog.Moment {
+		return point.MomentsOf(partition.ID(s.partition).Group(len(point.Versions)))
+	}
+	isForgotten := func(m catalog.Moment) bool { return followed.TermOf(m.Version) == history.Term{} }
+	isReachedSince := func(later catalog.Point) bool {
+		return slices.ContainsFunc(momentsOf(later), func(m catalog.Moment) bool { return m.Term != 0 && !isForgotten(m) && isReached(m) })
+	}
+	isProved := func(m catalog.Moment) bool {
+		return isReached(m) || isForgotten(m) && slices.ContainsFunc(known.Receipts.Points, isReachedSince)
 	}
 	lacks := func(id catalog.PointID) bool {
 		point := known.Point(id)
-		return len(point.Versions) > 0 && !slices.ContainsFunc(point.MomentsOf(partition.ID(s.partition).Group(len(point.Versions))), isReached)
+		return len(point.Versions) > 0 && !slices.ContainsFunc(momentsOf(point), isProved)
 	}
 	switch state, receipt := known.TableState(table), known.ReceiptOf(table); {
 	case state == catalog.FirstLoad, lacks(receipt.First):
+		return wasUnfinished
+	case state != catalog.Plain && frontier == 0: // no folder had the partition, and an upgrade's receipt names no point to show that
 		return wasUnfinished
 	case state == catalog.Open, lacks(receipt.Last):
 		return wasImporting
@@ -176,6 +190,7 @@ func (m Import) checkReleasesStayWhole(ctx context.Context, files *contents, ids
 
 // partsOf reports whether any file for a release was read during a load, and lists the tables whose files do not show that they have all of it.
 func (c *contents) partsOf(release *freshetv1.Completion, receipts map[string]*freshetv1.Receipt) (loading bool, unproved []client.Table) {
+	rows := c.rowsByTable()
 	for _, s := range c.sources {
 		for _, table := range c.tablesFilledBy(s) {
 			if table.Release() != release.Release {
@@ -184,10 +199,9 @@ func (c *contents) partsOf(release *freshetv1.Completion, receipts map[string]*f
 			isOwn := s.listed.Table == table.Name
 			loading = loading || s.listed.Release == wasLoading || s.listed.Release == wasUnfinished
 			isEarly := !c.ofAnotherCluster && isBefore(receipts[table.Name].GetWholeSince(), s.listed.partition, s.listed.First)
-			isWhole := isOwn && !isEarly && s.listed.Release == wasComplete
-			if release.Release == release.Model { // a first release is never loading, so the oldest exports are taken to have all of it
-				isWhole = s.listed.Release == wasComplete || s.listed.Release == ""
-			}
+			isFirstRelease := release.Release == release.Model // which is never loading
+			wasCompleted := !c.ofAnotherCluster && !isEarly && len(receipts[table.Name].GetWholeSince()) > 0
+			isWhole := s.listed.showsWhole() && (rows[table] > 0 || wasCompleted) && (isFirstRelease || isOwn && !isEarly)
 			if !isWhole && !slices.Contains(unproved, table) {
 				unproved = append(unproved, table)
 			}
@@ -226,7 +240,7 @@ func (m Import) checkNothingToDelete(ctx context.Context, tables []client.Table,
 		counting.outcomes = append(counting.outcomes, Outcome{Table: table.Name})
 	}
 	if err := eachSlice(ctx, tables, ids.partitions, func(ctx context.Context, s slice) error {
-		return counting.sweep(ctx, s, func(uint64) bool { return true }, 0)
+		return counting.sweep(ctx, s, keepAll, 0)
 	}); err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestASalvageIsWholeOnlyByItsReceiptsOwnFuture(t *testing.T) {
@@ -45,11 +44,30 @@ func catalogWithReceipt(t *testing.T, ownTerms bool) *catalog.Catalog {
 }
 
 func TestASalvageOfAnotherFutureIsNotWholeThoughItsHistoryIsShort(t *testing.T) {
-	if knownbug.StillFails(t, "passes for whole") {
-		return
-	}
 	followed := history.History{}.Begin(history.Term{ID: 9, After: 150})
 	if salvagedState(catalogWithReceipt(t, true), slice{items, 0}, followed, 200) == "" {
 		t.Error("a salvage that has forgotten its terms before version 150 passes for whole as of version 100")
+	}
+}
+
+// A table that was loaded once, long ago, stays whole for as long as other tables are loaded.
+func TestALaterPointProvesAReceiptThatASalvagesHistoryHasForgotten(t *testing.T) {
+	known, later := catalogWithReceipt(t, true), catalog.NewPoint([]row.Version{180}, []uint64{9}, 8)
+	later.OwnTerms = true
+	known.Receipts.Points = append(known.Receipts.Points, later)
+	for term, want := range map[uint64]releaseState{9: "", 10: wasUnfinished} {
+		if got := salvagedState(known, slice{items, 0}, history.History{}.Begin(history.Term{ID: term, After: 150}), 200); got != want {
+			t.Errorf("in term %d: got %q, want %q", term, got, want)
+		}
+	}
+}
+
+func TestASalvageThatLacksAPartitionIsNotWholeByAnUpgradesReceipt(t *testing.T) {
+	known := catalogWithReceipt(t, true)
+	known.Receipts.Tables[known.Tables[items.Name]] = catalog.Receipt{Served: true, Issued: true}
+	for frontier, want := range map[row.Version]releaseState{0: wasUnfinished, 200: ""} {
+		if got := salvagedState(known, slice{items, 0}, history.History{}, frontier); got != want {
+			t.Errorf("with the frontier %d: got %q, want %q", frontier, got, want)
+		}
 	}
 }

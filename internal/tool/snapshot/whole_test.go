@@ -8,6 +8,7 @@ import (
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
@@ -46,6 +47,28 @@ func TestAnExportFailsRatherThanMixTwoCheckpoints(t *testing.T) {
 			if piece.Receipt != loads+1 || piece.Release != wasComplete {
 				t.Errorf("after %d loads, the export has %+v", loads, piece)
 			}
+		}
+	}
+}
+
+func TestWhichExportsMayDeleteRowsUnasked(t *testing.T) {
+	for name, c := range map[string]struct {
+		piece     Piece
+		mayDelete bool
+	}{
+		"one of today":                      {Piece{Rows: 1, Release: wasComplete, ByReceipt: true}, true},
+		"one by 4783cbfe, with a receipt":   {Piece{Rows: 1, Release: wasComplete, Receipt: 7}, true},
+		"one by cce6a6c3":                   {Piece{Rows: 1, Release: wasComplete}, false},
+		"one by 172943cd":                   {Piece{Rows: 1}, false},
+		"an empty table with a receipt":     {Piece{Release: wasComplete, Receipt: 7, ByReceipt: true}, false},
+		"an empty table that was completed": {Piece{Release: wasComplete, Receipt: 7, ByReceipt: true, First: 100}, true},
+		"a table that plain publishes fill": {Piece{Rows: 1, Release: wasUnproved, ByReceipt: true}, false},
+	} {
+		c.piece.Table = items.Name
+		files := &contents{tables: []client.Table{items}, sources: []*source{{listed: &c.piece, blocks: []*block{{table: items, rows: int64(c.piece.Rows)}}}}}
+		completedAt100 := map[string]*freshetv1.Receipt{items.Name: {WholeSince: []uint64{100}}}
+		if _, unproved := files.partsOf(&freshetv1.Completion{Release: "base", Model: "base"}, completedAt100); (len(unproved) == 0) != c.mayDelete {
+			t.Errorf("%s: the unproved tables are %v", name, unproved)
 		}
 	}
 }
