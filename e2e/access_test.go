@@ -114,6 +114,7 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 			{origin, "report.v1.TrainingService/Training", "origin"},
 			{origin, "v1.TableService/Rescue", "operator"},
 			{origin, "v1.TableService/NoteComparison", "trainer operator"},
+			{origin, "v1.TableService/PrepareImport", "trainer operator"},
 			{origin, "v1.TableService/Reopen", "operator"},
 			{origin, "v1.TableService/Explain", "monitor operator"},
 			{origin, "report.v1.ReportService/Audit", "origin"},

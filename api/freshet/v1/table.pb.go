@@ -76,7 +76,7 @@ func (x RescueRequest_Doubtful) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RescueRequest_Doubtful.Descriptor instead.
 func (RescueRequest_Doubtful) EnumDescriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{12, 0}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type ListTablesRequest struct {
@@ -582,6 +582,167 @@ func (*NoteComparisonResponse) Descriptor() ([]byte, []int) {
 	return file_freshet_v1_table_proto_rawDescGZIP(), []int{7}
 }
 
+type PrepareImportRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Group  uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Tables []string               `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
+	// The writer that publishes the rows.
+	Writer string `protobuf:"bytes,3,opt,name=writer,proto3" json:"writer,omitempty"`
+	// Holds room for the writer's new rows for 30 seconds: so many bytes of values, in all groups together. It replaces what that
+	// writer held before. Meanwhile the leader refuses none of its ids, and refuses other writers' as if those rows were there.
+	ReserveBytes *uint64 `protobuf:"varint,4,opt,name=reserve_bytes,json=reserveBytes,proto3,oneof" json:"reserve_bytes,omitempty"`
+	// Gives up what the writer holds.
+	Finished      bool `protobuf:"varint,5,opt,name=finished,proto3" json:"finished,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareImportRequest) Reset() {
+	*x = PrepareImportRequest{}
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareImportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareImportRequest) ProtoMessage() {}
+
+func (x *PrepareImportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareImportRequest.ProtoReflect.Descriptor instead.
+func (*PrepareImportRequest) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PrepareImportRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *PrepareImportRequest) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *PrepareImportRequest) GetWriter() string {
+	if x != nil {
+		return x.Writer
+	}
+	return ""
+}
+
+func (x *PrepareImportRequest) GetReserveBytes() uint64 {
+	if x != nil && x.ReserveBytes != nil {
+		return *x.ReserveBytes
+	}
+	return 0
+}
+
+func (x *PrepareImportRequest) GetFinished() bool {
+	if x != nil {
+		return x.Finished
+	}
+	return false
+}
+
+type PrepareImportResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the tables whose writers a rollback has stopped.
+	StoppedTables []string `protobuf:"bytes,1,rep,name=stopped_tables,json=stoppedTables,proto3" json:"stopped_tables,omitempty"`
+	// An override has closed the group, so it takes only a Rescue.
+	Closed bool `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
+	// That of the whole origin in bytes, or zero for no limit.
+	Capacity uint64 `protobuf:"varint,3,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	// What this group's rows count against it.
+	RowBytes uint64 `protobuf:"varint,4,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
+	// What other writers hold, in all groups together.
+	ReservedBytes uint64 `protobuf:"varint,5,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareImportResponse) Reset() {
+	*x = PrepareImportResponse{}
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareImportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareImportResponse) ProtoMessage() {}
+
+func (x *PrepareImportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareImportResponse.ProtoReflect.Descriptor instead.
+func (*PrepareImportResponse) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PrepareImportResponse) GetStoppedTables() []string {
+	if x != nil {
+		return x.StoppedTables
+	}
+	return nil
+}
+
+func (x *PrepareImportResponse) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *PrepareImportResponse) GetCapacity() uint64 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+func (x *PrepareImportResponse) GetRowBytes() uint64 {
+	if x != nil {
+		return x.RowBytes
+	}
+	return 0
+}
+
+func (x *PrepareImportResponse) GetReservedBytes() uint64 {
+	if x != nil {
+		return x.ReservedBytes
+	}
+	return 0
+}
+
 type DropRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -594,7 +755,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +767,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +780,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DropRequest) GetTable() string {
@@ -652,7 +813,7 @@ type DropResponse struct {
 
 func (x *DropResponse) Reset() {
 	*x = DropResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	mi := &file_freshet_v1_table_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +825,7 @@ func (x *DropResponse) String() string {
 func (*DropResponse) ProtoMessage() {}
 
 func (x *DropResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	mi := &file_freshet_v1_table_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +838,7 @@ func (x *DropResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropResponse.ProtoReflect.Descriptor instead.
 func (*DropResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DropResponse) GetVersion() uint64 {
@@ -699,7 +860,7 @@ type ExpireRequest struct {
 
 func (x *ExpireRequest) Reset() {
 	*x = ExpireRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	mi := &file_freshet_v1_table_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +872,7 @@ func (x *ExpireRequest) String() string {
 func (*ExpireRequest) ProtoMessage() {}
 
 func (x *ExpireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	mi := &file_freshet_v1_table_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +885,7 @@ func (x *ExpireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequest.ProtoReflect.Descriptor instead.
 func (*ExpireRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExpireRequest) GetTable() string {
@@ -758,7 +919,7 @@ type ExpireResponse struct {
 
 func (x *ExpireResponse) Reset() {
 	*x = ExpireResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[11]
+	mi := &file_freshet_v1_table_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +931,7 @@ func (x *ExpireResponse) String() string {
 func (*ExpireResponse) ProtoMessage() {}
 
 func (x *ExpireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[11]
+	mi := &file_freshet_v1_table_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +944,7 @@ func (x *ExpireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireResponse.ProtoReflect.Descriptor instead.
 func (*ExpireResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExpireResponse) GetRows() uint64 {
@@ -835,7 +996,7 @@ type RescueRequest struct {
 
 func (x *RescueRequest) Reset() {
 	*x = RescueRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[12]
+	mi := &file_freshet_v1_table_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +1008,7 @@ func (x *RescueRequest) String() string {
 func (*RescueRequest) ProtoMessage() {}
 
 func (x *RescueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[12]
+	mi := &file_freshet_v1_table_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +1021,7 @@ func (x *RescueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueRequest.ProtoReflect.Descriptor instead.
 func (*RescueRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{12}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RescueRequest) GetTable() string {
@@ -1017,7 +1178,7 @@ type RescueResponse struct {
 
 func (x *RescueResponse) Reset() {
 	*x = RescueResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[13]
+	mi := &file_freshet_v1_table_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1190,7 @@ func (x *RescueResponse) String() string {
 func (*RescueResponse) ProtoMessage() {}
 
 func (x *RescueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[13]
+	mi := &file_freshet_v1_table_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1203,7 @@ func (x *RescueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueResponse.ProtoReflect.Descriptor instead.
 func (*RescueResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{13}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RescueResponse) GetUnchanged() uint64 {
@@ -1126,7 +1287,7 @@ type ReopenRequest struct {
 
 func (x *ReopenRequest) Reset() {
 	*x = ReopenRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[14]
+	mi := &file_freshet_v1_table_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1299,7 @@ func (x *ReopenRequest) String() string {
 func (*ReopenRequest) ProtoMessage() {}
 
 func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[14]
+	mi := &file_freshet_v1_table_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1312,7 @@ func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenRequest.ProtoReflect.Descriptor instead.
 func (*ReopenRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{14}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReopenRequest) GetGroup() uint32 {
@@ -1177,7 +1338,7 @@ type ReopenResponse struct {
 
 func (x *ReopenResponse) Reset() {
 	*x = ReopenResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[15]
+	mi := &file_freshet_v1_table_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1350,7 @@ func (x *ReopenResponse) String() string {
 func (*ReopenResponse) ProtoMessage() {}
 
 func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[15]
+	mi := &file_freshet_v1_table_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1363,7 @@ func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenResponse.ProtoReflect.Descriptor instead.
 func (*ReopenResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{15}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReopenResponse) GetWasClosed() bool {
@@ -1222,7 +1383,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[16]
+	mi := &file_freshet_v1_table_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1395,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[16]
+	mi := &file_freshet_v1_table_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1408,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{16}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExplainRequest) GetTable() string {
@@ -1276,7 +1437,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[17]
+	mi := &file_freshet_v1_table_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1449,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[17]
+	mi := &file_freshet_v1_table_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1462,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{17}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExplainResponse) GetPartition() uint32 {
@@ -1338,7 +1499,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[18]
+	mi := &file_freshet_v1_table_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1511,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[18]
+	mi := &file_freshet_v1_table_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1524,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{18}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Holding) GetNode() string {
@@ -1407,7 +1568,7 @@ type RegionHolding struct {
 
 func (x *RegionHolding) Reset() {
 	*x = RegionHolding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[19]
+	mi := &file_freshet_v1_table_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1580,7 @@ func (x *RegionHolding) String() string {
 func (*RegionHolding) ProtoMessage() {}
 
 func (x *RegionHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[19]
+	mi := &file_freshet_v1_table_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1593,7 @@ func (x *RegionHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionHolding.ProtoReflect.Descriptor instead.
 func (*RegionHolding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{19}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RegionHolding) GetRegion() string {
@@ -1489,7 +1650,7 @@ type RescueRequest_Term struct {
 
 func (x *RescueRequest_Term) Reset() {
 	*x = RescueRequest_Term{}
-	mi := &file_freshet_v1_table_proto_msgTypes[21]
+	mi := &file_freshet_v1_table_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1662,7 @@ func (x *RescueRequest_Term) String() string {
 func (*RescueRequest_Term) ProtoMessage() {}
 
 func (x *RescueRequest_Term) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[21]
+	mi := &file_freshet_v1_table_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1675,7 @@ func (x *RescueRequest_Term) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueRequest_Term.ProtoReflect.Descriptor instead.
 func (*RescueRequest_Term) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{12, 0}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *RescueRequest_Term) GetId() uint64 {
@@ -1575,7 +1736,20 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x15NoteComparisonRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\tR\x06tables\"\x18\n" +
-	"\x16NoteComparisonResponse\"S\n" +
+	"\x16NoteComparisonResponse\"\xb4\x01\n" +
+	"\x14PrepareImportRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
+	"\x06tables\x18\x02 \x03(\tR\x06tables\x12\x16\n" +
+	"\x06writer\x18\x03 \x01(\tR\x06writer\x12(\n" +
+	"\rreserve_bytes\x18\x04 \x01(\x04H\x00R\freserveBytes\x88\x01\x01\x12\x1a\n" +
+	"\bfinished\x18\x05 \x01(\bR\bfinishedB\x10\n" +
+	"\x0e_reserve_bytes\"\xb6\x01\n" +
+	"\x15PrepareImportResponse\x12%\n" +
+	"\x0estopped_tables\x18\x01 \x03(\tR\rstoppedTables\x12\x16\n" +
+	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x1a\n" +
+	"\bcapacity\x18\x03 \x01(\x04R\bcapacity\x12\x1b\n" +
+	"\trow_bytes\x18\x04 \x01(\x04R\browBytes\x12%\n" +
+	"\x0ereserved_bytes\x18\x05 \x01(\x04R\rreservedBytes\"S\n" +
 	"\vDropRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x18\n" +
@@ -1655,7 +1829,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x06silent\x18\x03 \x03(\tR\x06silent\x12\x18\n" +
 	"\acurrent\x18\x04 \x01(\bR\acurrent\x12\x1b\n" +
 	"\tqueued_at\x18\x05 \x01(\tR\bqueuedAt\x120\n" +
-	"\x06due_in\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x05dueIn2\xb1\x04\n" +
+	"\x06due_in\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x05dueIn2\x87\x05\n" +
 	"\fTableService\x12K\n" +
 	"\n" +
 	"ListTables\x12\x1d.freshet.v1.ListTablesRequest\x1a\x1e.freshet.v1.ListTablesResponse\x129\n" +
@@ -1663,7 +1837,8 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x04Drop\x12\x17.freshet.v1.DropRequest\x1a\x18.freshet.v1.DropResponse\x12?\n" +
 	"\x06Expire\x12\x19.freshet.v1.ExpireRequest\x1a\x1a.freshet.v1.ExpireResponse\x12?\n" +
 	"\x06Rescue\x12\x19.freshet.v1.RescueRequest\x1a\x1a.freshet.v1.RescueResponse\x12W\n" +
-	"\x0eNoteComparison\x12!.freshet.v1.NoteComparisonRequest\x1a\".freshet.v1.NoteComparisonResponse\x12?\n" +
+	"\x0eNoteComparison\x12!.freshet.v1.NoteComparisonRequest\x1a\".freshet.v1.NoteComparisonResponse\x12T\n" +
+	"\rPrepareImport\x12 .freshet.v1.PrepareImportRequest\x1a!.freshet.v1.PrepareImportResponse\x12?\n" +
 	"\x06Reopen\x12\x19.freshet.v1.ReopenRequest\x1a\x1a.freshet.v1.ReopenResponse\x12B\n" +
 	"\aExplain\x12\x1a.freshet.v1.ExplainRequest\x1a\x1b.freshet.v1.ExplainResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"
 
@@ -1680,7 +1855,7 @@ func file_freshet_v1_table_proto_rawDescGZIP() []byte {
 }
 
 var file_freshet_v1_table_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_freshet_v1_table_proto_goTypes = []any{
 	(RescueRequest_Doubtful)(0),    // 0: freshet.v1.RescueRequest.Doubtful
 	(*ListTablesRequest)(nil),      // 1: freshet.v1.ListTablesRequest
@@ -1691,55 +1866,59 @@ var file_freshet_v1_table_proto_goTypes = []any{
 	(*ListResponse)(nil),           // 6: freshet.v1.ListResponse
 	(*NoteComparisonRequest)(nil),  // 7: freshet.v1.NoteComparisonRequest
 	(*NoteComparisonResponse)(nil), // 8: freshet.v1.NoteComparisonResponse
-	(*DropRequest)(nil),            // 9: freshet.v1.DropRequest
-	(*DropResponse)(nil),           // 10: freshet.v1.DropResponse
-	(*ExpireRequest)(nil),          // 11: freshet.v1.ExpireRequest
-	(*ExpireResponse)(nil),         // 12: freshet.v1.ExpireResponse
-	(*RescueRequest)(nil),          // 13: freshet.v1.RescueRequest
-	(*RescueResponse)(nil),         // 14: freshet.v1.RescueResponse
-	(*ReopenRequest)(nil),          // 15: freshet.v1.ReopenRequest
-	(*ReopenResponse)(nil),         // 16: freshet.v1.ReopenResponse
-	(*ExplainRequest)(nil),         // 17: freshet.v1.ExplainRequest
-	(*ExplainResponse)(nil),        // 18: freshet.v1.ExplainResponse
-	(*Holding)(nil),                // 19: freshet.v1.Holding
-	(*RegionHolding)(nil),          // 20: freshet.v1.RegionHolding
-	nil,                            // 21: freshet.v1.ListTablesResponse.GuardsEntry
-	(*RescueRequest_Term)(nil),     // 22: freshet.v1.RescueRequest.Term
-	(*Table)(nil),                  // 23: freshet.v1.Table
-	(*Release)(nil),                // 24: freshet.v1.Release
-	(*durationpb.Duration)(nil),    // 25: google.protobuf.Duration
+	(*PrepareImportRequest)(nil),   // 9: freshet.v1.PrepareImportRequest
+	(*PrepareImportResponse)(nil),  // 10: freshet.v1.PrepareImportResponse
+	(*DropRequest)(nil),            // 11: freshet.v1.DropRequest
+	(*DropResponse)(nil),           // 12: freshet.v1.DropResponse
+	(*ExpireRequest)(nil),          // 13: freshet.v1.ExpireRequest
+	(*ExpireResponse)(nil),         // 14: freshet.v1.ExpireResponse
+	(*RescueRequest)(nil),          // 15: freshet.v1.RescueRequest
+	(*RescueResponse)(nil),         // 16: freshet.v1.RescueResponse
+	(*ReopenRequest)(nil),          // 17: freshet.v1.ReopenRequest
+	(*ReopenResponse)(nil),         // 18: freshet.v1.ReopenResponse
+	(*ExplainRequest)(nil),         // 19: freshet.v1.ExplainRequest
+	(*ExplainResponse)(nil),        // 20: freshet.v1.ExplainResponse
+	(*Holding)(nil),                // 21: freshet.v1.Holding
+	(*RegionHolding)(nil),          // 22: freshet.v1.RegionHolding
+	nil,                            // 23: freshet.v1.ListTablesResponse.GuardsEntry
+	(*RescueRequest_Term)(nil),     // 24: freshet.v1.RescueRequest.Term
+	(*Table)(nil),                  // 25: freshet.v1.Table
+	(*Release)(nil),                // 26: freshet.v1.Release
+	(*durationpb.Duration)(nil),    // 27: google.protobuf.Duration
 }
 var file_freshet_v1_table_proto_depIdxs = []int32{
-	23, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
+	25, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
 	4,  // 1: freshet.v1.ListTablesResponse.completions:type_name -> freshet.v1.Completion
-	21, // 2: freshet.v1.ListTablesResponse.guards:type_name -> freshet.v1.ListTablesResponse.GuardsEntry
-	24, // 3: freshet.v1.ListTablesResponse.releases:type_name -> freshet.v1.Release
-	22, // 4: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
-	22, // 5: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
+	23, // 2: freshet.v1.ListTablesResponse.guards:type_name -> freshet.v1.ListTablesResponse.GuardsEntry
+	26, // 3: freshet.v1.ListTablesResponse.releases:type_name -> freshet.v1.Release
+	24, // 4: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
+	24, // 5: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
 	0,  // 6: freshet.v1.RescueRequest.doubtful:type_name -> freshet.v1.RescueRequest.Doubtful
-	19, // 7: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
-	20, // 8: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
-	19, // 9: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
-	25, // 10: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
+	21, // 7: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
+	22, // 8: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
+	21, // 9: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
+	27, // 10: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
 	3,  // 11: freshet.v1.ListTablesResponse.GuardsEntry.value:type_name -> freshet.v1.Guards
 	1,  // 12: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
 	5,  // 13: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
-	9,  // 14: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
-	11, // 15: freshet.v1.TableService.Expire:input_type -> freshet.v1.ExpireRequest
-	13, // 16: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
+	11, // 14: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
+	13, // 15: freshet.v1.TableService.Expire:input_type -> freshet.v1.ExpireRequest
+	15, // 16: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
 	7,  // 17: freshet.v1.TableService.NoteComparison:input_type -> freshet.v1.NoteComparisonRequest
-	15, // 18: freshet.v1.TableService.Reopen:input_type -> freshet.v1.ReopenRequest
-	17, // 19: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
-	2,  // 20: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
-	6,  // 21: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
-	10, // 22: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
-	12, // 23: freshet.v1.TableService.Expire:output_type -> freshet.v1.ExpireResponse
-	14, // 24: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
-	8,  // 25: freshet.v1.TableService.NoteComparison:output_type -> freshet.v1.NoteComparisonResponse
-	16, // 26: freshet.v1.TableService.Reopen:output_type -> freshet.v1.ReopenResponse
-	18, // 27: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
-	20, // [20:28] is the sub-list for method output_type
-	12, // [12:20] is the sub-list for method input_type
+	9,  // 18: freshet.v1.TableService.PrepareImport:input_type -> freshet.v1.PrepareImportRequest
+	17, // 19: freshet.v1.TableService.Reopen:input_type -> freshet.v1.ReopenRequest
+	19, // 20: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
+	2,  // 21: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
+	6,  // 22: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
+	12, // 23: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
+	14, // 24: freshet.v1.TableService.Expire:output_type -> freshet.v1.ExpireResponse
+	16, // 25: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
+	8,  // 26: freshet.v1.TableService.NoteComparison:output_type -> freshet.v1.NoteComparisonResponse
+	10, // 27: freshet.v1.TableService.PrepareImport:output_type -> freshet.v1.PrepareImportResponse
+	18, // 28: freshet.v1.TableService.Reopen:output_type -> freshet.v1.ReopenResponse
+	20, // 29: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
+	21, // [21:30] is the sub-list for method output_type
+	12, // [12:21] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -1751,14 +1930,15 @@ func file_freshet_v1_table_proto_init() {
 		return
 	}
 	file_freshet_v1_directory_proto_init()
-	file_freshet_v1_table_proto_msgTypes[12].OneofWrappers = []any{}
+	file_freshet_v1_table_proto_msgTypes[8].OneofWrappers = []any{}
+	file_freshet_v1_table_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_table_proto_rawDesc), len(file_freshet_v1_table_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

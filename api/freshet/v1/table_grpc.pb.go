@@ -25,6 +25,7 @@ const (
 	TableService_Expire_FullMethodName         = "/freshet.v1.TableService/Expire"
 	TableService_Rescue_FullMethodName         = "/freshet.v1.TableService/Rescue"
 	TableService_NoteComparison_FullMethodName = "/freshet.v1.TableService/NoteComparison"
+	TableService_PrepareImport_FullMethodName  = "/freshet.v1.TableService/PrepareImport"
 	TableService_Reopen_FullMethodName         = "/freshet.v1.TableService/Reopen"
 	TableService_Explain_FullMethodName        = "/freshet.v1.TableService/Explain"
 )
@@ -57,6 +58,9 @@ type TableServiceClient interface {
 	// those that it found right. No Rescue then takes such a row's old version for a sign that nobody wants it.
 	// Call it after reading. It is safe to send again.
 	NoteComparison(ctx context.Context, in *NoteComparisonRequest, opts ...grpc.CallOption) (*NoteComparisonResponse, error)
+	// PrepareImport tells an import what would stop it in one group, and can hold room for it under the origin's capacity.
+	// It changes no row, and is safe to send again.
+	PrepareImport(ctx context.Context, in *PrepareImportRequest, opts ...grpc.CallOption) (*PrepareImportResponse, error)
 	// Reopen has a group that an override has closed open writers and feed the regions again.
 	Reopen(ctx context.Context, in *ReopenRequest, opts ...grpc.CallOption) (*ReopenResponse, error)
 	// Explain asks each region's relays what they hold of one row. The questions
@@ -132,6 +136,16 @@ func (c *tableServiceClient) NoteComparison(ctx context.Context, in *NoteCompari
 	return out, nil
 }
 
+func (c *tableServiceClient) PrepareImport(ctx context.Context, in *PrepareImportRequest, opts ...grpc.CallOption) (*PrepareImportResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PrepareImportResponse)
+	err := c.cc.Invoke(ctx, TableService_PrepareImport_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *tableServiceClient) Reopen(ctx context.Context, in *ReopenRequest, opts ...grpc.CallOption) (*ReopenResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReopenResponse)
@@ -180,6 +194,9 @@ type TableServiceServer interface {
 	// those that it found right. No Rescue then takes such a row's old version for a sign that nobody wants it.
 	// Call it after reading. It is safe to send again.
 	NoteComparison(context.Context, *NoteComparisonRequest) (*NoteComparisonResponse, error)
+	// PrepareImport tells an import what would stop it in one group, and can hold room for it under the origin's capacity.
+	// It changes no row, and is safe to send again.
+	PrepareImport(context.Context, *PrepareImportRequest) (*PrepareImportResponse, error)
 	// Reopen has a group that an override has closed open writers and feed the regions again.
 	Reopen(context.Context, *ReopenRequest) (*ReopenResponse, error)
 	// Explain asks each region's relays what they hold of one row. The questions
@@ -212,6 +229,9 @@ func (UnimplementedTableServiceServer) Rescue(context.Context, *RescueRequest) (
 }
 func (UnimplementedTableServiceServer) NoteComparison(context.Context, *NoteComparisonRequest) (*NoteComparisonResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method NoteComparison not implemented")
+}
+func (UnimplementedTableServiceServer) PrepareImport(context.Context, *PrepareImportRequest) (*PrepareImportResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PrepareImport not implemented")
 }
 func (UnimplementedTableServiceServer) Reopen(context.Context, *ReopenRequest) (*ReopenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Reopen not implemented")
@@ -348,6 +368,24 @@ func _TableService_NoteComparison_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _TableService_PrepareImport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PrepareImportRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TableServiceServer).PrepareImport(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TableService_PrepareImport_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TableServiceServer).PrepareImport(ctx, req.(*PrepareImportRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _TableService_Reopen_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReopenRequest)
 	if err := dec(in); err != nil {
@@ -414,6 +452,10 @@ var TableService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "NoteComparison",
 			Handler:    _TableService_NoteComparison_Handler,
+		},
+		{
+			MethodName: "PrepareImport",
+			Handler:    _TableService_PrepareImport_Handler,
 		},
 		{
 			MethodName: "Reopen",

@@ -72,6 +72,7 @@ var access = map[string]roles{
 	"/freshet.v1.TableService/Expire":         operators,
 	"/freshet.v1.TableService/Rescue":         operators,
 	"/freshet.v1.TableService/NoteComparison": publishers,
+	"/freshet.v1.TableService/PrepareImport":  publishers,
 	"/freshet.v1.TableService/Reopen":         operators,
 	"/freshet.v1.TableService/Explain":        watchers,
 

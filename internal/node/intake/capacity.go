@@ -20,14 +20,14 @@ type groupSize struct{ bytes, dueAt atomic.Int64 }
 
 // capacityFlag returns NoNewRows if a request's group is full. A rollback brings back only rows that there once was room for.
 func (p *pass) capacityFlag(c *candidate) entry.Flags {
-	if c.table.GroupCapacity == 0 || c.Rows.Rollback {
+	if c.table.GroupCapacity == nil || c.Rows.Rollback {
 		return 0
 	}
 	size := &p.sizes[c.Group]
 	if dueAt := size.dueAt.Load(); int64(p.began) >= dueAt && size.dueAt.CompareAndSwap(dueAt, int64(p.began+measureEvery)) {
 		size.bytes.Store(p.ledgers[c.Group].View().RowBytes())
 	}
-	if size.bytes.Load() < c.table.GroupCapacity {
+	if size.bytes.Load() < c.table.GroupCapacity(p.began, int(c.Group), c.Stamp.GetWriter()) {
 		return 0
 	}
 	return entry.NoNewRows

@@ -28,8 +28,8 @@ type Table struct {
 	Flags, BulkFlags entry.Flags
 	// TakesAnyRows says that Node.CheckRelease would pass whatever it is given.
 	TakesAnyRows bool
-	// GroupCapacity is the bytes of a group's rows at which the table takes no new ids there, or zero for no limit.
-	GroupCapacity int64
+	// GroupCapacity returns the bytes of a group's rows at which the table takes no new ids there from a writer. It is nil for no limit.
+	GroupCapacity func(now time.Duration, group int, writer string) int64
 }
 
 func (t *Table) flagsOf(request *freshetv1.PublishToGroupRequest) entry.Flags {

@@ -1,27 +1,64 @@
 package origin
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/larkfeed/freshet/internal/node/config"
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
 // warnAtShareOfCapacity leaves an operator time to add machines.
 const warnAtShareOfCapacity = 0.9
 
-// groupCapacity returns each group's even share of the capacity, or zero for none. Ids are hashed to groups, so those fill together.
-func groupCapacity(file *config.Config) int64 {
-	groups := int64(file.Groups)
-	return file.Origin.Capacity/groups + min(file.Origin.Capacity%groups, 1)
+// partitionsIn counts those of a group. Some have one more than others, unless the groups divide the partitions evenly.
+func partitionsIn(shape partition.Shape, group int) int64 {
+	return int64((shape.Partitions - group + shape.Groups - 1) / shape.Groups)
+}
+
+// groupShare returns a group's part of some bytes, rounded up. Ids are hashed to partitions, so those fill together.
+func groupShare(shape partition.Shape, group int, bytes int64) int64 {
+	all, own := int64(shape.Partitions), partitionsIn(shape, group)
+	return bytes/all*own + (bytes%all*own+all-1)/all
+}
+
+// PrepareImport is part of the TableService. The import adds up the groups' answers, and decides.
+func (o *origin) PrepareImport(ctx context.Context, request *freshetv1.PrepareImportRequest) (*freshetv1.PrepareImportResponse, error) {
+	l, err := o.confirmedLedger(ctx, request.Group)
+	if err != nil {
+		return nil, err
+	}
+	response := &freshetv1.PrepareImportResponse{Closed: l.Closed(), Capacity: uint64(o.watcher.Current().Origin.Capacity)}
+	for _, name := range request.Tables {
+		table, err := o.table(ctx, name)
+		if err != nil {
+			return nil, invalid(err)
+		}
+		if l.WritersStopped(table.ID()) {
+			response.StoppedTables = append(response.StoppedTables, name)
+		}
+	}
+	switch {
+	case request.Finished:
+		o.reserved.end(clock.Now(), request.Writer)
+	case request.ReserveBytes != nil:
+		if err := o.reserved.hold(clock.Now(), request.Writer, request.GetReserveBytes()); err != nil {
+			return nil, invalid(err)
+		}
+	}
+	reserved, _ := o.reserved.besides(clock.Now(), request.Writer)
+	response.RowBytes, response.ReservedBytes = uint64(l.View().RowBytes()), uint64(reserved)
+	return response, nil
 }
 
 // checkCapacityFor refuses a release whose values would take the origin past its capacity, where the live trainer's new ids would be refused too.
 // It goes by group 0, since the groups fill together. So call it on that group's leader.
 func (o *origin) checkCapacityFor(valueBytes uint64) error {
 	file := o.watcher.Current()
-	capacity, held := uint64(file.Origin.Capacity), uint64(o.ledgers[0].View().RowBytes())*uint64(file.Groups)
+	capacity, held := uint64(file.Origin.Capacity), uint64(o.ledgers[0].View().RowBytes()*int64(o.shape.Partitions)/partitionsIn(o.shape, 0))
 	if capacity == 0 || valueBytes == 0 || held+valueBytes <= capacity {
 		return nil
 	}
@@ -32,16 +69,15 @@ func (o *origin) checkCapacityFor(valueBytes uint64) error {
 // capacityTrouble tells of the fullest of the groups that this node leads.
 func (o *origin) capacityTrouble() error {
 	file := o.watcher.Current()
-	capacity := groupCapacity(file)
-	if capacity == 0 {
+	if file.Origin.Capacity == 0 {
 		return nil
 	}
-	var fullest int64
+	var share float64
 	for group := range *o.terms.Load() {
-		fullest = max(fullest, o.ledgers[group].View().RowBytes())
+		share = max(share, float64(o.ledgers[group].View().RowBytes())/float64(groupShare(o.shape, int(group), file.Origin.Capacity)))
 	}
 	const remedy = "delete rows, or make room on the origin and the hosts and raise origin.capacity"
-	switch share, whole := float64(fullest)/float64(capacity), humanize.Bytes(uint64(file.Origin.Capacity)); {
+	switch whole := humanize.Bytes(uint64(file.Origin.Capacity)); {
 	case share >= 1:
 		return fmt.Errorf("the rows have reached the capacity of %s, so it refuses new ids: %s", whole, remedy)
 	case share >= warnAtShareOfCapacity:

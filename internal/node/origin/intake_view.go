@@ -3,6 +3,7 @@ package origin
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/node/config"
@@ -14,6 +15,7 @@ import (
 type view struct {
 	file     *config.Config
 	recorded *catalog.Catalog
+	reserved *reservations
 	// tables has an *intake.Table for each name that has been asked for, so a new catalog costs nothing for tables that nobody publishes to.
 	tables sync.Map
 }
@@ -26,7 +28,7 @@ func (o *origin) intakeView() *view {
 			return last
 		}
 		if recorded == o.replica.Catalog() { // or the file may have the releases of a later one
-			next := &view{file: file, recorded: recorded}
+			next := &view{file: file, recorded: recorded, reserved: &o.reserved}
 			o.view.Store(next)
 			return next
 		}
@@ -46,8 +48,10 @@ func (v *view) Table(name string) *intake.Table {
 		Config: settings, ID: settings.ID(),
 		TakesAnyRows: !v.recorded.HasReleases() || v.recorded.IsLive(catalog.ReleaseOf(name)) && !v.recorded.StateOfTable(name).Ended(),
 	}
-	if !table.ID.Dense() { // a tower and its layout are a few rows, which every ranker needs
-		table.GroupCapacity = groupCapacity(v.file)
+	if v.file.Origin.Capacity > 0 && !table.ID.Dense() { // a tower and its layout are a few rows, which every ranker needs
+		table.GroupCapacity = func(now time.Duration, group int, writer string) int64 {
+			return groupShare(v.file.Shape(), group, v.reserved.leftOf(v.file.Origin.Capacity, now, writer))
+		}
 	}
 	if inFile, err := v.file.Table(name); err == nil && (!inFile.Precision.Exact() || inFile.ExpiryPolicy().TTL > 0) {
 		table.Flags = entry.SkipUnchanged

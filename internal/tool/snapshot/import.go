@@ -74,7 +74,7 @@ type Import struct {
 	KeepDoubtful, KeepUnproven bool
 	// DeleteUnknown has Redelete delete the rows that it would otherwise count as kept.
 	DeleteUnknown bool
-	// Name is what the cluster's status calls the import.
+	// Name is that of the writer which Open opens. The cluster's status calls the import so.
 	Name string
 	// Unpaced publishes without waiting for the regions to have room.
 	Unpaced bool
@@ -123,6 +123,8 @@ type importer struct {
 	// pace is nil unless the cluster paces the import.
 	pace      *client.Load
 	salvageID uint64
+	// room is nil unless the origin's capacity applies.
+	room *room
 	// fileBytes is the size of all the rows, as the files have them.
 	fileBytes int64
 	// rollback says that the files are a whole export.
@@ -153,32 +155,19 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 		return nil, fmt.Errorf("nothing was published: %w", err)
 	}
 	files, err := m.survey(tables)
-	if err == nil {
-		defer files.close()
-		err = files.holdOpen()
-	}
-	if err == nil {
-		err = m.checkReleaseNamed(files)
-	}
-	if err == nil {
-		err = m.checkDeletes(ctx, files)
-	}
-	if err == nil {
-		err = files.check(ctx, ids, m.Progress)
-	}
-	if err == nil {
-		err = m.checkTowers(ctx, files)
-	}
-	if err == nil {
-		err = m.checkReleasesStayWhole(ctx, files, ids)
-	}
-	if err == nil {
-		err = m.checkGuards(ctx, files)
-	}
 	if err != nil {
 		return nil, fmt.Errorf("nothing was published: %w", err)
 	}
+	defer files.close()
 	run := &importer{Import: m, ids: ids, fileBytes: files.bytes, rollback: files.whole}
+	if err := run.check(ctx, files); err != nil {
+		return nil, fmt.Errorf("nothing was published: %w", err)
+	}
+	releaseRoom, err := run.holdRoom(ctx)
+	defer releaseRoom()
+	if err != nil {
+		return nil, fmt.Errorf("nothing was published: %w", err)
+	}
 	if !m.DryRun && files.salvage == nil {
 		// This comes before any comparing. It fences an earlier run, whose last publishes may still be on their way.
 		run.publisher, err = m.Open(ctx)
@@ -222,6 +211,26 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 	return run.outcomes, run.checkServed(ctx, files)
 }
 
+// check finds whatever would stop the import halfway. It changes nothing, and a dry run makes it too.
+func (m *importer) check(ctx context.Context, files *contents) error {
+	for _, passes := range []func() error{
+		files.holdOpen,
+		func() error { return m.checkReleaseNamed(files) },
+		func() error { return m.checkDeletes(ctx, files) },
+		func() error { return files.check(ctx, m.ids, m.Progress) },
+		func() error { return m.checkTowers(ctx, files) },
+		func() error { return m.checkLayouts(ctx, files) },
+		func() error { return m.checkReleasesStayWhole(ctx, files, m.ids) },
+		func() error { return m.checkGuards(ctx, files) },
+		func() error { return m.checkOriginTakes(ctx, files) },
+	} {
+		if err := passes(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (m *importer) load(ctx context.Context, files *contents) error {
 	for _, table := range files.tables {
 		m.outcomes = append(m.outcomes, Outcome{Table: table.Name, Salvaged: files.salvage != nil, Retired: table.Retired})
@@ -234,8 +243,8 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 	if m.Redelete {
 		return m.rescueDeletes(ctx, files)
 	}
-	m.Progress.begin(importing)
 	if files.salvage != nil {
+		m.Progress.begin(importing)
 		if err := files.eachChunk(ctx, m.Progress, func(*source) error { return nil }, func(ctx context.Context, rows fileRows) error {
 			return m.rescueChunk(ctx, files.salvage, rows)
 		}); err != nil {
@@ -255,20 +264,47 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 	if err := m.findEmptyTables(ctx, files); err != nil {
 		return err
 	}
+	if m.room != nil && m.room.deletesFirst {
+		if err := m.makeRoom(ctx, files); err != nil {
+			return err
+		}
+	}
+	m.Progress.begin(importing)
 	if err := files.eachChunk(ctx, m.Progress, func(*source) error { return nil }, m.loadChunk); err != nil {
 		return err
 	}
 	m.Progress.begin(sweeping)
-	deleting := m.deletesOthers(files)
-	hasSlots := files.tablesOfSlots()
-	if err := eachSlice(ctx, files.tables, m.ids.partitions, func(ctx context.Context, s slice) error {
-		// An id that has lost its slot must lose its row too, or rankers would not give it the shared row.
-		stays := func(id uint64) bool { return !deleting && (!hasSlots[s.table] || m.Others == Keep && !isSharedRow(id)) }
-		return m.sweep(ctx, s, stays, 1/float64(len(files.tables)*m.ids.partitions))
-	}); err != nil {
+	left := slices.DeleteFunc(slices.Clone(files.tables), m.isSweptFirst)
+	if err := m.sweepTables(ctx, files, left); err != nil {
 		return err
 	}
 	return m.noteComparison(ctx, files)
+}
+
+// makeRoom deletes the embeddings' other rows before any is added.
+func (m *importer) makeRoom(ctx context.Context, files *contents) error {
+	m.Progress.begin("deleting other rows to make room")
+	return m.sweepTables(ctx, files, slices.DeleteFunc(slices.Clone(files.tables), func(table client.Table) bool { return !m.isSweptFirst(table) }))
+}
+
+func (m *importer) isSweptFirst(table client.Table) bool {
+	return m.room != nil && m.room.deletesFirst && table.Dimension > 0
+}
+
+func (m *importer) sweepTables(ctx context.Context, files *contents, tables []client.Table) error {
+	stays := m.staysIn(files)
+	return eachSlice(ctx, tables, m.ids.partitions, func(ctx context.Context, s slice) error {
+		return m.sweep(ctx, s, stays(s.table), 1/float64(len(tables)*m.ids.partitions))
+	})
+}
+
+// staysIn returns, for a table, the test of whether a row that the files lack may stay.
+// An id that has lost its slot must lose its row too, or rankers would not give it the shared row.
+func (m *importer) staysIn(files *contents) func(client.Table) func(id uint64) bool {
+	deleting, hasSlots := m.deletesOthers(files), files.tablesOfSlots()
+	return func(table client.Table) func(uint64) bool {
+		return func(id uint64) bool { return !deleting && (!hasSlots[table] || m.Others == Keep && !isSharedRow(id)) }
+	}
 }
 
 func (m *importer) loadChunk(ctx context.Context, rows fileRows) error {
@@ -305,6 +341,8 @@ func (m *importer) loadChunk(ctx context.Context, rows fileRows) error {
 		if err := m.publish(ctx, part); err != nil {
 			return err
 		}
+		addedNow := added*(int(counted.Rows)+len(part.IDs))/max(len(differing.IDs), 1) - added*int(counted.Rows)/max(len(differing.IDs), 1)
+		m.noteGrowth(table, addedNow, 0) // as if the new ids were spread evenly
 		share := float64(int64(len(part.IDs))*rows.width) / float64(m.fileBytes)
 		m.Progress.add(share, len(part.IDs), len(part.Values))
 		counted.Done += share
@@ -393,6 +431,7 @@ func (m *importer) sweep(ctx context.Context, s slice, stays func(id uint64) boo
 				return errFlipped
 			}
 			m.count(s.table, func(o *Outcome) { o.Deleted += len(others) })
+			m.noteGrowth(s.table, 0, len(others))
 			err = m.publishPaced(ctx, deletes)
 		}
 		request.From = page.Next
@@ -419,8 +458,7 @@ func (m *importer) publish(ctx context.Context, rows client.Batch) error {
 	}
 	rows.Table = catalog.Explicit(rows.Table)
 	rows.Rollback = rows.Rollback || m.rollback
-	_, err := callWithTimeout(ctx, m.publisher.Publish, rows)
-	return err
+	return m.publishInRoom(ctx, rows)
 }
 
 // pause returns how long to wait before publishing that many bytes.

@@ -96,19 +96,39 @@ func exactLayer(table client.Table, id uint64, value []byte) client.Batch {
 	return client.Batch{Table: table.Name, IDs: []uint64{id}, Values: value, RoundedTo: &client.Grid{}, Bulk: true, Paced: true}.Summed()
 }
 
+// checkLayouts refuses a module that listLayouts would.
+func (m *importer) checkLayouts(ctx context.Context, files *contents) error {
+	if files.salvage != nil {
+		return nil
+	}
+	wanted, err := files.layoutsByTable()
+	if err == nil {
+		_, err = m.longerLists(ctx, wanted)
+	}
+	return err
+}
+
 // listLayouts adds the files' layouts to their tables' lists. It comes before any weights are published.
 func (m *importer) listLayouts(ctx context.Context, files *contents) error {
+	wanted, err := files.layoutsByTable()
+	if err != nil {
+		return err
+	}
+	return m.changeLists(ctx, func() ([]client.Batch, error) { return m.longerLists(ctx, wanted) })
+}
+
+func (c *contents) layoutsByTable() (map[client.Table][]tower.Layout, error) {
 	wanted := map[client.Table][]tower.Layout{}
-	for _, s := range files.sources {
+	for _, s := range c.sources {
 		for _, b := range s.blocks {
 			layouts, err := b.layouts()
 			if err != nil {
-				return fmt.Errorf("%s: %w", s.path, err)
+				return nil, fmt.Errorf("%s: %w", s.path, err)
 			}
 			wanted[b.table] = append(wanted[b.table], layouts...)
 		}
 	}
-	return m.changeLists(ctx, func() ([]client.Batch, error) { return m.longerLists(ctx, wanted) })
+	return wanted, nil
 }
 
 // changeLists publishes, as layoutsWriter, the rows that missing finds the origin to lack.

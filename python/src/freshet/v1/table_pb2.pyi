@@ -96,6 +96,34 @@ class NoteComparisonResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
+class PrepareImportRequest(_message.Message):
+    __slots__ = ("group", "tables", "writer", "reserve_bytes", "finished")
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    TABLES_FIELD_NUMBER: _ClassVar[int]
+    WRITER_FIELD_NUMBER: _ClassVar[int]
+    RESERVE_BYTES_FIELD_NUMBER: _ClassVar[int]
+    FINISHED_FIELD_NUMBER: _ClassVar[int]
+    group: int
+    tables: _containers.RepeatedScalarFieldContainer[str]
+    writer: str
+    reserve_bytes: int
+    finished: bool
+    def __init__(self, group: _Optional[int] = ..., tables: _Optional[_Iterable[str]] = ..., writer: _Optional[str] = ..., reserve_bytes: _Optional[int] = ..., finished: bool = ...) -> None: ...
+
+class PrepareImportResponse(_message.Message):
+    __slots__ = ("stopped_tables", "closed", "capacity", "row_bytes", "reserved_bytes")
+    STOPPED_TABLES_FIELD_NUMBER: _ClassVar[int]
+    CLOSED_FIELD_NUMBER: _ClassVar[int]
+    CAPACITY_FIELD_NUMBER: _ClassVar[int]
+    ROW_BYTES_FIELD_NUMBER: _ClassVar[int]
+    RESERVED_BYTES_FIELD_NUMBER: _ClassVar[int]
+    stopped_tables: _containers.RepeatedScalarFieldContainer[str]
+    closed: bool
+    capacity: int
+    row_bytes: int
+    reserved_bytes: int
+    def __init__(self, stopped_tables: _Optional[_Iterable[str]] = ..., closed: bool = ..., capacity: _Optional[int] = ..., row_bytes: _Optional[int] = ..., reserved_bytes: _Optional[int] = ...) -> None: ...
+
 class DropRequest(_message.Message):
     __slots__ = ("table", "group", "release")
     TABLE_FIELD_NUMBER: _ClassVar[int]
