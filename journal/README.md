@@ -32,6 +32,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Names, silent addresses and firewalls](names-and-networks.md)
 - [A node stops before its memory does](a-node-stops-before-its-memory.md)
 - [The origin's capacity](the-origins-capacity.md)
+- [An import holds its room](an-import-holds-its-room.md)
 - [Running on Kubernetes](running-on-kubernetes.md)
 - [A set for each node](a-set-for-each-node.md)
 - [Warning before the bound, and of a dead rank](warning-before-the-bound.md)

@@ -468,7 +468,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 760: [A trainer with the wrong weights replaced the live model](760-wrong-weights-replace-the-model.md)
 - 761: [Noise on rows that no step had trained was published](761-noise-on-untrained-rows.md)
 - 765: [An override could begin an era past the last](765-override-past-the-last-era.md)
-- 766: [A salvage can prove a receipt by a fork that the log never saw](766-fork-that-the-log-never-saw.md) (fixed in part)
+- 766: [A salvage can prove a receipt by a fork that the log never saw](766-fork-that-the-log-never-saw.md)
 - 775: [A table passed for whole beside a slower import under another writer](775-whole-beside-a-slower-import.md)
 - 776: [A restore that was killed before its switch left `base` served](776-killed-restore-leaves-base-live.md)
 - 777: [A table is whole after the first of several imports in turn](777-first-of-several-imports.md) (open)
@@ -551,6 +551,15 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1423: [A persistent buffer of integers outside the towers was served untrained](1423-integer-buffer-outside-a-tower.md)
 - 1424: [A tower's float64 tensors were rounded with no refusal](1424-float64-tower-is-rounded.md)
 - 1426: [C and Go rankers could not load a tower whose embedding had `norm_type=inf`](1426-infinite-option-in-a-record.md)
+- 1211: [Importing an older export emptied a table, without the promised question](1211-old-export-empties-a-table.md)
+- 1213: [After a salvage of two models, one answered "not found" for every row](1213-salvage-of-two-models.md)
+- 1214: [A salvage that failed in doubt made half a table whole](1214-salvage-in-doubt-gives-a-receipt.md)
+- 1219: [An import stopped halfway when a `latest` link moved](1219-import-stops-when-a-link-moves.md)
+- 1222: [A salvage that had forgotten a load's term, or lacked a partition, passed for whole](1222-salvage-with-a-short-history.md)
+- 1232: [Restores failed when done as the manual and the errors say](1232-restores-fail-as-printed.md)
+- 1480: [An export of some of a release's tables was promoted as the whole release](1480-export-of-some-tables-is-promoted.md)
+- 1219: [An import stopped halfway at `origin.capacity`, even if its result fitted](1219-import-stops-at-the-capacity.md)
+- 1292: [With uneven groups, ids were refused from 59% of the capacity](1292-uneven-groups-fill-early.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
