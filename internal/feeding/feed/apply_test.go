@@ -125,7 +125,7 @@ func TestABlockOfWhichARowWasSkippedCanBeReplayed(t *testing.T) {
 	if err := host.receive(block); err != nil {
 		t.Fatal(err)
 	}
-	if err := restarted.Replay(appendBatch(nil, &wire.RedoBatch{Steps: []*wire.RedoStep{step}, Frontier: 2}), new(coding.Decoder)); err != nil {
+	if err := restarted.Replay(encodeRedo(&wire.RedoBatch{Steps: []*wire.RedoStep{step}, Frontier: 2}), new(coding.Decoder)); err != nil {
 		t.Error(err)
 	}
 }

@@ -18,6 +18,8 @@ type Memory struct {
 	used, rows, partitions atomic.Int64
 	// available is what the process has room for, whatever Fixed says. It is zero if that is not known.
 	available atomic.Int64
+	// lentToRedo is what redo logs have borrowed, of at most forRedo. That is apart from the limit.
+	lentToRedo, forRedo atomic.Int64
 }
 
 // Proportional is a value of Memory.Fixed.
@@ -32,6 +34,8 @@ const (
 	leastRowBytes = 288
 	// goMapBytes is about what a row that the receiver is ahead in takes.
 	goMapBytes = 64
+	// mostForRedo is about ten seconds of the fastest stream that a relay imports.
+	mostForRedo = 1 << 30
 )
 
 // Limit returns the bytes that may be spent.
@@ -45,6 +49,13 @@ func (m *Memory) Limit() int64 {
 // SetSpare says how much more memory the process can take. Losing bases slows a recovery, but being killed for memory loses them all.
 func (m *Memory) SetSpare(bytes int64) {
 	m.available.Store(max(m.Used()+bytes, leastForPartition*max(1, m.partitions.Load())))
+	m.forRedo.Store(min((m.lentToRedo.Load()+bytes)/2, mostForRedo))
+}
+
+// lendToRedo counts more bytes, or fewer, that wait for the disk. It reports false if they have grown
+// beyond half of the spare memory. So a disk may stall for seconds, but one that hangs costs the log and not the node.
+func (m *Memory) lendToRedo(more int64) bool {
+	return m.lentToRedo.Add(more) <= m.forRedo.Load() || more < 0
 }
 
 func (m *Memory) configured() int64 {

@@ -3,8 +3,6 @@ package feed
 import (
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/history"
@@ -16,23 +14,24 @@ import (
 // disk. Replaying the log's batches on the rows that it began with repeats the changes (replay.go).
 //
 // Every change of a row is gathered: blocks, dense layers, drops, an audit's repairs, a refill and an override's new versions.
-// A batch is complete only if it accounts for all that Partition.Changed has counted, so
+// A frontier is logged only if the steps account for all that Partition.Changed has counted, so
 // a change that was made in any other way cannot be followed by a frontier that covers it.
 //
 // Damage in memory is not logged, and the disk keeps the rows and the frontier that the copy gives up. The two may then
 // differ in a block's bases. So the copy goes on with plain rows, which need none, until the next checkpoint.
 
-// redo is the changes that have been gathered since the last batch was taken.
+// redo is the changes that have been gathered since TakeRedo.
 type redo struct {
-	// steps is an encoded wire.RedoBatch that has only steps.
-	steps []byte
+	steps redoQueue
+	// borrowed is what the steps take beyond the partition's own share.
+	borrowed int64
 	// changed is what Partition.Changed would be if all changes were in the steps.
 	changed int64
 	// plain is not nil while rows must be logged without bases.
 	plain *plainEncoder
 	// startedOver says that the copy has discarded damage since StartRedo.
 	startedOver bool
-	// restamp, unless nil, is a last step that is still growing. restampBytes is what such steps take of the batch.
+	// restamp, unless nil, is a last step that is still growing. restampBytes is what such steps take of the queue.
 	restamp      *wire.RedoRestamp
 	restampBytes int64
 
@@ -48,7 +47,8 @@ type plainEncoder struct {
 	block   []byte
 }
 
-// The steps wait in memory for the disk. They may take a small share of the rows' size, within these limits.
+// The steps wait in memory for the disk. They may always take a small share of the rows' size, within these limits.
+// Beyond that they borrow from the node's spare memory; see Memory.lendToRedo.
 const (
 	redoShare      = 64
 	leastRedoBytes = 4 << 20
@@ -82,7 +82,19 @@ func (p *Partition) startRedoOver() {
 }
 
 // StopRedo forgets what was gathered, and gathers no more.
-func (p *Partition) StopRedo() { p.redo = nil }
+func (p *Partition) StopRedo() {
+	if p.redo != nil {
+		p.borrowForRedo(0)
+	}
+	p.redo = nil
+}
+
+// borrowForRedo takes so many bytes in place of those that the steps had borrowed, and reports whether the node can spare them.
+func (p *Partition) borrowForRedo(bytes int64) bool {
+	more := bytes - p.redo.borrowed
+	p.redo.borrowed = bytes
+	return more == 0 || p.account.memory.lendToRedo(more)
+}
 
 // gathers reports whether a change that added so much to Changed is to be gathered. It ends the log if the disk has fallen behind.
 // Restamps do not count for that: an override comes faster than any link, and takes only restampedRowBytes of a row.
@@ -90,7 +102,8 @@ func (p *Partition) gathers(changed int64) bool {
 	if p.redo == nil || changed == 0 {
 		return false
 	}
-	if int64(len(p.redo.steps))-p.redo.restampBytes > min(max(p.account.rows/redoShare, leastRedoBytes), mostRedoBytes) {
+	share := min(max(p.account.rows/redoShare, leastRedoBytes), mostRedoBytes)
+	if !p.borrowForRedo(max(p.redo.steps.bytes-p.redo.restampBytes-share, 0)) {
 		p.StopRedo()
 	}
 	return p.redo != nil
@@ -170,7 +183,7 @@ func (p *Partition) gatherDrop(table *rowset.Table, version row.Version, changed
 
 func (r *redo) add(step *wire.RedoStep, changed int64) {
 	r.endRestamp()
-	r.steps = appendBatch(r.steps, &wire.RedoBatch{Steps: []*wire.RedoStep{step}})
+	r.steps.add(step)
 	r.changed += changed
 }
 
@@ -184,44 +197,37 @@ func (e *plainEncoder) encode(table row.Table, rows []row.Row) *wire.Rows {
 	return &wire.Rows{Table: uint64(table), Block: e.block}
 }
 
-// appendBatch adds fields to an encoded batch: two encoded messages, end to end, decode as one.
-func appendBatch(encoded []byte, fields *wire.RedoBatch) []byte {
-	encoded, _ = proto.MarshalOptions{}.MarshalAppend(encoded, fields) // fails only on a string, and a batch has none
-	return encoded
-}
-
-// TakeRedo appends a batch of the changes since the last, or nothing if there were none.
+// TakeRedo returns the changes since the last call, if there were any. The history and the tables come in the first batch,
+// and the frontier in the last, so that a log may end after any of them.
 // If any is missing, it reports that the log is not complete, and gathers no more.
 // A damaged copy cannot trust its frontier, so it keeps its changes until it has started over.
-func (p *Partition) TakeRedo(dst []byte) (_ []byte, complete bool) {
+func (p *Partition) TakeRedo() (_ []RedoBatch, complete bool) {
 	r, rows := p.redo, p.Rows
 	if r == nil || r.changed != p.Changed {
 		p.StopRedo()
-		return dst, false
+		return nil, false
 	}
 	if rows.Damaged() {
-		return dst, true
+		return nil, true
 	}
 	r.endRestamp()
 	closing := &wire.RedoBatch{Frontier: uint64(rows.Frontier), Horizon: uint64(rows.Horizon), Restamped: uint64(rows.Restamped)}
+	opening := &wire.RedoBatch{}
 	if len(rows.Tables()) != r.tables {
 		for _, table := range rows.Tables() {
-			closing.Tables = append(closing.Tables, uint64(table.ID()))
+			opening.Tables = append(opening.Tables, uint64(table.ID()))
 		}
 	}
 	if !slices.Equal(rows.History.Terms, r.history.Terms) || rows.History.Restamped != r.history.Restamped {
-		closing.History = encodeHistory(rows)
+		opening.History = encodeHistory(rows)
 	}
-	if len(r.steps) == 0 && rows.Frontier == r.frontier && closing.Tables == nil && closing.History == nil {
-		return dst, true
+	if r.steps.bytes == 0 && rows.Frontier == r.frontier && opening.Tables == nil && opening.History == nil {
+		return nil, true
 	}
-	dst = appendBatch(append(dst, r.steps...), closing)
 	r.frontier, r.tables, r.history = rows.Frontier, len(rows.Tables()), rows.History
-	if cap(r.steps) > 4*len(r.steps) {
-		r.steps = nil // the room that a burst made
-	}
-	r.steps, r.restampBytes = r.steps[:0], 0
-	return dst, true
+	r.restampBytes = 0
+	p.borrowForRedo(0)
+	return r.steps.take(opening, closing), true
 }
 
 func encodeHistory(rows *rowset.Set) *wire.RedoHistory {

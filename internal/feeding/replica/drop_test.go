@@ -51,8 +51,8 @@ func TestADropIsLogged(t *testing.T) {
 	relay.StartLog()
 	replay := func(wantRow bool) {
 		t.Helper()
-		batch, complete := relay.TakeLog(nil)
-		if err := restarted.Replay(batch); err != nil || !complete {
+		batches, complete := relay.TakeLog()
+		if err := replayAll(restarted, batches); err != nil || !complete {
 			t.Fatalf("the log has stopped (%v)", err)
 		}
 		if _, present := restarted.Partition.Rows.Table(items).Find(1); present != wantRow {

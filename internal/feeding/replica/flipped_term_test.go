@@ -34,8 +34,10 @@ func TestATermThatFlipsBetweenTwoTicksReachesNoFile(t *testing.T) {
 			must(to.Load(0, &image))
 		},
 		"its log": func(from, to *Copy) {
-			batch, _ := from.TakeLog(nil)
-			must(to.Replay(batch))
+			batches, _ := from.TakeLog()
+			for _, batch := range batches {
+				must(to.Replay(slices.Concat(batch...)))
+			}
 		},
 	} {
 		c, want := hold(), []history.Term{{ID: 7}}

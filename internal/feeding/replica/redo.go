@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/larkfeed/freshet/internal/feeding/coding"
+	"github.com/larkfeed/freshet/internal/feeding/feed"
 )
 
 // These methods are checkpoint.Logger, by which a relay keeps a redo log; see feed/redo.go. Each takes the lock.
@@ -29,12 +30,12 @@ func (c *Copy) LogsPlainRows() bool {
 	return c.Partition.RedoIsPlain()
 }
 
-// TakeLog appends what was gathered since the last call, and reports whether that is every change.
-func (c *Copy) TakeLog(dst []byte) (_ []byte, complete bool) {
+// TakeLog returns what was gathered since the last call, and reports whether that is every change.
+func (c *Copy) TakeLog() (_ []feed.RedoBatch, complete bool) {
 	c.Lock()
 	defer c.Unlock()
 	c.repairTerms()
-	return c.Partition.TakeRedo(dst)
+	return c.Partition.TakeRedo()
 }
 
 // StopLog has the copy gather no more.

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
@@ -31,11 +32,20 @@ func startLogging(t *testing.T, p *pair) logged {
 	return l
 }
 
+func replayAll(to interface{ Replay([]byte) error }, batches [][][]byte) error {
+	for _, batch := range batches {
+		if err := to.Replay(slices.Concat(batch...)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (l logged) replay() {
 	l.t.Helper()
 	id := partition.BaseModel.Copy(0)
-	batch, complete := l.relay.Copy(id).TakeLog(nil)
-	if err := l.restarted.relay.Copy(id).Replay(batch); err != nil || !complete {
+	batches, complete := l.relay.Copy(id).TakeLog()
+	if err := replayAll(l.restarted.relay.Copy(id), batches); err != nil || !complete {
 		l.t.Fatalf("the log has stopped (%v)", err)
 	}
 }

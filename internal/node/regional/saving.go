@@ -128,18 +128,17 @@ func (n *Node) keepSaved(ctx context.Context) {
 
 // keepLogsWritten calls [checkpoint.Cache.WriteLogsWith] until ctx ends.
 //
-// A small copy gathers only a few megabytes of changes before it gives its log up, which a fast stream brings in well under a second.
-// So the syncs do not wait for each other, and the next round comes soon after a busy one.
-func keepLogsWritten(ctx context.Context, write func(now time.Duration, run func(sync func())) (busy bool)) {
+// What a copy gathers meanwhile takes memory, of which a full node has little. So no log waits for another, and the next round comes soon after a busy one.
+func keepLogsWritten(ctx context.Context, write func(now time.Duration, run func(write func())) (busy bool)) {
 	var syncs errgroup.Group
 	syncs.SetLimit(mostSyncs)
-	run := func(sync func()) { syncs.Go(func() error { sync(); return nil }) }
+	run := func(write func()) { syncs.Go(func() error { write(); return nil }) }
 	for every := writeLogsEvery; clock.Sleep(ctx, clock.UntilTick(every)); {
 		if every = writeLogsEvery; write(clock.Now(), run) {
 			every = writeBusyLogsEvery
 		}
-		_ = syncs.Wait() // a sync that fails stops its own log
 	}
+	_ = syncs.Wait() // a write that fails stops its own log
 }
 
 // saveAtStop saves what has changed, once the saving that was under way has ended.

@@ -245,6 +245,7 @@ func (f *file) standing(now time.Duration) standing {
 		s.changed = max(s.held, 1) // the file is as good as missing
 	}
 	f.log.describe(&s)
+	s.logStopped = s.logStopped && f.failure == nil // no hurry mends a disk that fails
 	s.logInterrupted = s.logInterrupted || f.copy.LogsPlainRows()
 	return s
 }

@@ -1,12 +1,14 @@
 package checkpoint
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -111,14 +113,39 @@ func reopenLog(folder disk.FS, checkpoint string, end logEnd) (*logWriter, error
 	return &logWriter{file: file, logEnd: end, synced: 0}, nil
 }
 
-// append writes one batch. The first lengthBytes of the buffer are room for its length, and the rest is its payload.
-func (w *logWriter) append(buffer []byte) (written int, err error) {
-	binary.LittleEndian.PutUint32(buffer, uint32(len(buffer)-lengthBytes))
-	w.chain = xxh3.HashSeed(buffer, w.chain)
-	written, err = w.file.WriteAt(binary.LittleEndian.AppendUint64(buffer, w.chain), w.size)
-	w.size += int64(written)
+// Batch is the payload of one batch, in parts that go end to end.
+type Batch = [][]byte
+
+// joinedBytes is about the most that append copies in order to save writes. A larger part, such as a dense layer, is written from where it is.
+const joinedBytes = 256 << 10
+
+// append writes some batches, and returns how many bytes that took.
+func (w *logWriter) append(batches []Batch) (written int64, err error) {
+	at := io.NewOffsetWriter(w.file, w.size)
+	out := logBuffers.Get().(*bufio.Writer)
+	defer logBuffers.Put(out)
+	out.Reset(at)
+	for _, batch := range batches {
+		length := 0
+		for _, part := range batch {
+			length += len(part)
+		}
+		sum := xxh3.NewSeed(w.chain)
+		summed := io.MultiWriter(sum, out)
+		_, _ = summed.Write(binary.LittleEndian.AppendUint32(nil, uint32(length))) // Flush reports any failure
+		for _, part := range batch {
+			_, _ = summed.Write(part)
+		}
+		w.chain = sum.Sum64()
+		_, _ = out.Write(binary.LittleEndian.AppendUint64(nil, w.chain))
+	}
+	err = out.Flush()
+	written, _ = at.Seek(0, io.SeekCurrent) // which only reads a counter
+	w.size += written
 	return written, err
 }
+
+var logBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, joinedBytes) }}
 
 func (w *logWriter) sync() error {
 	w.synced = w.size

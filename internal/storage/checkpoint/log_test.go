@@ -91,6 +91,9 @@ func startRelay(t *testing.T, folder disk.FS) *relay {
 			for _, message := range sender.Next(0, feed.Pace{Bytes: 4 << 10, BytesPerSecond: math.Inf(1)}, scratch, nil) {
 				handle(message)
 			}
+			for sender.HasLayer() {
+				handle(sender.NextPiece(0, feed.Pace{Bytes: 64 << 10, BytesPerSecond: math.Inf(1)}))
+			}
 		}
 		handle(&wire.Message{Body: &wire.Message_Progress{Progress: sender.Progress(0, false)}})
 	}
@@ -233,8 +236,8 @@ func TestADiskThatHangsCostsTheLogAndNotMemory(t *testing.T) {
 		r.origin.Merge(r.origin.Rows.Table(items), row.Row{Key: items.Key(relayRows + id), Version: r.version + 1, Value: value}, feed.Arrival{})
 	}
 	r.step()
-	if batch, complete := r.copy.TakeLog(nil); complete || len(batch) > 0 {
-		t.Errorf("the copy kept %d bytes for the disk", len(batch))
+	if batches, complete := r.copy.TakeLog(); complete || len(batches) > 0 {
+		t.Errorf("the copy kept %d batches for the disk", len(batches))
 	}
 	r.WriteLogs(2 * target)
 	if got := recovered(t, folder.Clone()); got != logged {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -32,7 +33,7 @@ import (
 // Until a checkpoint is on disk, the last one's log gets the same batches. So a kill meanwhile, or a checkpoint
 // that is given up because it has found a damaged row, loses nothing.
 //
-// A log that has stopped is still good as far as it goes. The next checkpoint begins another.
+// A log that has stopped is still good as far as it goes. The next checkpoint begins another, and comes at once.
 
 // Logger is what a Cache needs of a copy to keep its log. No call waits for the disk.
 type Logger interface {
@@ -42,9 +43,9 @@ type Logger interface {
 	LogBlocks()
 	// LogsPlainRows is true until LogBlocks, and again once the copy has discarded damage.
 	LogsPlainRows() bool
-	// TakeLog appends what was gathered since the last call, if anything, as one batch.
-	// If some change was left out, it appends nothing, reports that, and stops gathering.
-	TakeLog(dst []byte) (_ []byte, complete bool)
+	// TakeLog returns what was gathered since the last call, if anything.
+	// If some change was left out, it returns nothing, reports that, and stops gathering.
+	TakeLog() (_ []Batch, complete bool)
 	StopLog()
 	// Replay applies a batch. After an error the copy is still sound, but may have a part of the batch.
 	Replay(batch []byte) error
@@ -62,6 +63,9 @@ const largeBatchBytes = 128 << 10
 
 // logging is the state of one partition's log.
 type logging struct {
+	// inRound says that a round of WriteLogs has yet to finish with this log, and busy that the last found much to write.
+	inRound, busy atomic.Bool
+
 	mu sync.Mutex
 	// writer is nil while there is no log to append to.
 	writer *logWriter
@@ -75,6 +79,8 @@ type logging struct {
 	committed bool
 	// interrupted says that a committed log has stopped, or that there is no checkpoint to begin one on.
 	interrupted bool
+	// stopped says that a log has stopped since the last checkpoint began.
+	stopped bool
 }
 
 func (l *logging) running() bool { return l.writer != nil || l.resume != nil }
@@ -126,65 +132,62 @@ func (c *Cache) ResumeLogs() {
 }
 
 // WriteLogs appends each copy's latest changes to its log. Call it several times a second. It may run beside SaveNext.
-func (c *Cache) WriteLogs(now time.Duration) { c.WriteLogsWith(now, func(sync func()) { sync() }) }
+func (c *Cache) WriteLogs(now time.Duration) { c.WriteLogsWith(now, func(write func()) { write() }) }
 
-// WriteLogsWith is WriteLogs for a caller that runs the syncs, which it may do side by side. It must wait for them before its next call.
+// WriteLogsWith is WriteLogs for a caller that runs each log's part, which it may do side by side, and need not wait for.
+// A log that is still at its last part is passed over, so one that waits for the disk holds up no other.
 // The result says that some copy gathers its changes so fast that the next call should come sooner than usual.
-func (c *Cache) WriteLogsWith(now time.Duration, run func(sync func())) (busy bool) {
+func (c *Cache) WriteLogsWith(now time.Duration, run func(write func())) (busy bool) {
 	for _, f := range c.held() {
-		f.log.mu.Lock()
-		busy = c.writeLog(f) >= largeBatchBytes || busy
-		w := cmp.Or(f.log.previous, f.log.writer)
-		due := w != nil && (w.size-w.synced >= eagerSyncBytes || now-f.log.syncedAt >= c.target/syncsPerTarget)
-		if due {
-			f.log.syncedAt = now
-		}
-		f.log.mu.Unlock()
-		if due {
+		if f.log.inRound.CompareAndSwap(false, true) {
 			run(func() {
-				f.log.mu.Lock()
-				defer f.log.mu.Unlock()
-				c.syncLog(f)
+				defer f.log.inRound.Store(false)
+				c.writeAndSyncLog(now, f)
 			})
 		}
+		busy = busy || f.log.busy.Load()
 	}
 	return busy
 }
 
-// batches holds buffers for writeLog.
-var batches = sync.Pool{New: func() any { return new(make([]byte, lengthBytes)) }}
+func (c *Cache) writeAndSyncLog(now time.Duration, f *file) {
+	f.log.mu.Lock()
+	defer f.log.mu.Unlock()
+	f.log.busy.Store(c.writeLog(f) >= largeBatchBytes)
+	w := cmp.Or(f.log.previous, f.log.writer)
+	if w != nil && (w.size-w.synced >= eagerSyncBytes || now-f.log.syncedAt >= c.target/syncsPerTarget) {
+		f.log.syncedAt = now
+		c.syncLog(f)
+	}
+}
 
-// writeLog appends one batch, and returns its size. It, syncLog and stopLog need the log's lock.
-func (c *Cache) writeLog(f *file) int {
+// writeLog appends what the copy has gathered, and returns its size. It, syncLog and stopLog need the log's lock.
+func (c *Cache) writeLog(f *file) int64 {
 	if !f.log.running() {
 		return 0
 	}
-	buffer := batches.Get().(*[]byte)
-	defer batches.Put(buffer)
-	batch, complete := f.copy.TakeLog((*buffer)[:lengthBytes])
-	*buffer = batch
+	batches, complete := f.copy.TakeLog()
 	if !complete {
 		c.log.Info("a log has stopped until the next checkpoint: it lacks a change, or the disk fell behind", "file", logName(f.name))
 		c.stopLog(f)
 		return 0
 	}
-	if len(batch) == lengthBytes {
+	if len(batches) == 0 {
 		return 0
 	}
 	if c.openLog(f); f.log.writer == nil {
 		return 0
 	}
-	written, err := f.log.writer.append(batch)
+	size, err := f.log.writer.append(batches)
+	var again int64
 	if f.log.previous != nil && err == nil {
-		var again int
-		again, err = f.log.previous.append(batch)
-		written += again
+		again, err = f.log.previous.append(batches)
 	}
 	c.mu.Lock()
-	c.totals.BytesWritten += uint64(written)
+	c.totals.BytesWritten += uint64(size + again)
 	c.mu.Unlock()
 	c.stopLogIfFailed(f, err)
-	return len(batch)
+	return size
 }
 
 // openLog opens the log that a start has found, if that is still to do.
@@ -228,8 +231,7 @@ func (c *Cache) stopLog(f *file) {
 	if f.log.writer != nil {
 		_ = f.log.writer.file.Close() // whatever reached the disk is a good prefix
 	}
-	// A log that could not outlast its own checkpoint is no reason to hurry the next.
-	f.log.interrupted = f.log.committed
+	f.log.interrupted, f.log.stopped = f.log.committed, true
 	f.log.writer, f.log.resume, f.log.committed = nil, nil, false
 }
 
@@ -252,6 +254,7 @@ func (c *Cache) beginLog(now time.Duration, f *file) {
 		c.writeLog(f)
 		c.syncLog(f)
 	}
+	f.log.stopped = false
 	var writer *logWriter
 	err := c.sign() // a folder that has such a file and no owner could not be opened again
 	if err == nil {
@@ -308,7 +311,7 @@ func (c *Cache) removeLogs(f *file) {
 func (l *logging) describe(s *standing) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	s.logging, s.logInterrupted = l.running(), l.interrupted
+	s.logging, s.logInterrupted, s.logStopped = l.running(), l.interrupted, l.stopped
 	if l.writer != nil {
 		s.logged = l.writer.size
 	}
