@@ -27,12 +27,16 @@ type limited struct {
 }
 
 func startLimited(t *testing.T) *limited {
+	return startLimitedWith(t, "cluster: e2e\npartitions: 4\ngroups: 1\ntables: [{name: items, format: fp32, dimension: 256}]")
+}
+
+func startLimitedWith(t *testing.T, settings string) *limited {
 	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
 		t.Skip("it needs a mount namespace: ", err)
 	}
 	cgroups, plan := t.TempDir(), smallest()
 	plan.Binary, plan.Dedicated, plan.TLS = filepath.Join(cgroups, "freshet"), true, false
-	plan.Settings = "cluster: e2e\npartitions: 4\ngroups: 1\ntables: [{name: items, format: fp32, dimension: 256}]"
+	plan.Settings = settings
 	script := fmt.Sprintf("#!/bin/sh\nmkdir %[1]s/$$\ncp %[1]s/memory.high %[1]s/$$ 2>/dev/null\nexec unshare --mount sh -c 'mount --bind %[1]s/$$ /sys/fs/cgroup && exec %[2]s \"$@\"' sh \"$@\"\n", cgroups, plainBinary)
 	if err := os.WriteFile(plan.Binary, []byte(script), 0o700); err != nil {
 		t.Fatal(err)

@@ -52,7 +52,7 @@ func TestASiblingKeepsAnUnbrokenBeginningOfOneLayer(t *testing.T) {
 		{"the middle of another version", 2, 3, "z", "abc"},
 		{"its beginning", 2, 0, "w", "w"},
 	} {
-		partial.Extend(&wire.Piece{Version: step.version, Offset: step.offset, Data: []byte(step.data)})
+		partial.Extend(Context{}, &wire.Piece{Version: step.version, Offset: step.offset, Data: []byte(step.data)})
 		if got := string(partial.bytes); got != step.want {
 			t.Fatalf("after %s, the sibling has %q and not %q", step.what, got, step.want)
 		}

@@ -187,7 +187,7 @@ func (r *Receiver) LayerUnderWay() uint64 {
 	return r.layers + 1
 }
 
-// assembly gathers the pieces of a layer, which is applied only when whole.
+// assembly gathers the pieces of a layer, which is applied only when whole. Its capacity is the layer's size.
 type assembly []byte
 
 // add returns the layer when a piece completes it.

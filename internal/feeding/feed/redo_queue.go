@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"errors"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -106,6 +107,42 @@ func layerHead(step *wire.RedoStep) []byte {
 	ofPiece := head(&wire.Piece{Table: layer.Table, Key: layer.Key, Version: layer.Version, Checksum: layer.Checksum}, dataField, nil)
 	ofStep := head(&wire.RedoStep{Frontier: step.Frontier, Repairs: step.Repairs}, rowField, ofPiece)
 	return head(&wire.RedoBatch{}, stepsField, ofStep)
+}
+
+// decodeBatch decodes any batch. In one that layerHead began, the layer's value stays a part of the encoded bytes.
+func decodeBatch(encoded []byte) (*wire.RedoBatch, error) {
+	batch := new(wire.RedoBatch)
+	ofBatch, rest := cutLastField(encoded, stepsField)
+	ofStep, rest := cutLastField(rest, rowField)
+	ofPiece, value := cutLastField(rest, dataField)
+	if len(value) < leastKeptInPlace || len(value) < len(encoded)/100*99 {
+		return batch, proto.Unmarshal(encoded, batch)
+	}
+	step, layer := new(wire.RedoStep), new(wire.Piece)
+	err := errors.Join(proto.Unmarshal(ofBatch, batch), proto.Unmarshal(ofStep, step), proto.Unmarshal(ofPiece, layer))
+	layer.Data, step.Change = value, &wire.RedoStep_Row{Row: layer}
+	batch.Steps = append(batch.Steps, step)
+	return batch, err
+}
+
+// leastKeptInPlace is the size below which a value is copied as usual. So is one that would keep much else of its batch alive.
+const leastKeptInPlace = 64 << 10
+
+// cutLastField returns the fields before a message's last, and the contents of that. Those are nil unless it has the given number.
+func cutLastField(message []byte, number protowire.Number) (before, contents []byte) {
+	for rest := message; len(rest) > 0; {
+		found, kind, length := protowire.ConsumeField(rest)
+		if length < 0 {
+			break
+		}
+		if length == len(rest) && found == number && kind == protowire.BytesType {
+			_, _, tag := protowire.ConsumeTag(rest)
+			contents, _ = protowire.ConsumeBytes(rest[tag:])
+			return message[:len(message)-length], contents
+		}
+		rest = rest[length:]
+	}
+	return message, nil
 }
 
 // encodeRedo encodes some fields of a message: two encoded messages, end to end, decode as one.

@@ -3,8 +3,6 @@ package feed
 import (
 	"errors"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/history"
@@ -14,13 +12,13 @@ import (
 )
 
 // Replay applies a batch from TakeRedo. The partition must have been loaded from the log's checkpoint,
-// have been given all earlier batches, and have no feeds.
+// have been given all earlier batches, and have no feeds. It may keep the batch's bytes, as a layer.
 //
 // The checkpoint may be ahead of the first batches in some rows, so nothing here moves backward.
 // The history comes first and the frontier last, so that a batch that fails midway leaves a sound copy.
 func (p *Partition) Replay(encoded []byte, decoder *coding.Decoder) error {
-	var batch wire.RedoBatch
-	if err := proto.Unmarshal(encoded, &batch); err != nil {
+	batch, err := decodeBatch(encoded)
+	if err != nil {
 		return err
 	}
 	if batch.Horizon > batch.Frontier || batch.Restamped > batch.Horizon || len(batch.History.GetIds()) != len(batch.History.GetAfters()) {

@@ -51,14 +51,17 @@ func (r *Receiver) Inherit(partial PartialLayer, request *wire.Subscribe) {
 }
 
 // beginPiece comes before a piece is added to the layer under way.
-func (r *Receiver) beginPiece(piece *wire.Piece) {
+func (r *Receiver) beginPiece(context Context, piece *wire.Piece) (err error) {
 	if len(r.layer) > 0 {
-		return
+		return nil
 	}
 	r.layerName = nameOf(piece)
-	if piece.Offset > 0 && r.layerName == r.inherited.name {
+	if piece.Offset == 0 {
+		r.layer, err = context.layerMemory.assemblyFor(piece)
+	} else if r.layerName == r.inherited.name {
 		r.layer, r.inherited = r.inherited.bytes, PartialLayer{}
 	}
+	return err
 }
 
 // FreeIfPassed frees the part once a frontier has passed its version.
@@ -92,16 +95,21 @@ func (c *PartialLayerCursor) Next(now time.Duration, partial PartialLayer, slow 
 		return nil
 	}
 	piece := c.name.pieceAt(c.offset)
+	piece.Size = uint32(cap(partial.bytes))
 	piece.Data = partial.bytes[c.offset:min(c.offset+pace.Bytes, len(partial.bytes))]
 	c.offset += len(piece.Data)
 	return piece
 }
 
-// Extend takes a piece from a sibling's cursor. The beginning of another layer replaces the part, and a piece beyond a gap is ignored.
-func (p *PartialLayer) Extend(piece *wire.Piece) {
+// Extend takes a piece from a sibling's cursor. The beginning of another layer replaces the part, and a piece beyond a gap is ignored,
+// as is a layer for which there is no room.
+func (p *PartialLayer) Extend(context Context, piece *wire.Piece) {
 	name, offset, data := nameOf(piece), int(piece.GetOffset()), piece.GetData()
 	if name != p.name && offset == 0 {
-		*p = PartialLayer{name: name}
+		*p = PartialLayer{}
+		if bytes, err := context.layerMemory.assemblyFor(piece); err == nil {
+			*p = PartialLayer{name, bytes}
+		}
 	}
 	held, end := len(p.bytes), offset+len(data)
 	if name == p.name && offset <= held && held < end && end <= row.MaxDenseBytes {

@@ -212,7 +212,7 @@ func (c *relayCopy) handleFetched(host *replica.Peer, context feed.Context, mess
 		return
 	}
 	_, _, before := f.rows.Rows.Size()
-	err := f.take(context, message, in.Receiver)
+	err := f.take(c.ReserveLayer(context, message), message, in.Receiver)
 	if _, _, after := f.rows.Rows.Size(); err == nil && c.Node.Outgrows(after-before) {
 		err = errors.New("this relay has no memory for more rows")
 	}

@@ -143,6 +143,8 @@ func (in *Inbound) Unsubscribe() {
 func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, message *wire.Message) {
 	if feed.CanPrepare(message) {
 		context = c.prepare(peer, context, message)
+	} else if c.beginsLayerInSession(peer, message) {
+		context = c.ReserveLayer(context, message)
 	}
 	c.lockFor(peer)
 	defer c.unlockFor(peer)
@@ -209,6 +211,9 @@ func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wir
 		c.Log.Warn("beginning a feed again", "from", in.Peer.Remote.Name, "error", err)
 		in.Unsubscribe()
 	}
+	if errors.Is(err, feed.ErrNoRoomForLayer) {
+		c.partialLayer = feed.PartialLayer{} // it may have the very room that is missing
+	}
 	c.followHistory(sender, before.Highest)
 	if c.Partition.Rows.History.Restamped > before.Restamped {
 		c.EndOutboundIf(c.passingOverride)
@@ -239,7 +244,7 @@ func (in *Inbound) apply(context feed.Context, incarnation uint64, message *wire
 		c.adoptBases(context.Now, message.GetBases())
 		return nil
 	case *wire.Message_PartialLayer:
-		c.partialLayer.Extend(message.GetPartialLayer())
+		c.partialLayer.Extend(context, message.GetPartialLayer())
 		return nil
 	case *wire.Message_Audited:
 		c.audits++

@@ -17,12 +17,15 @@ import (
 // asksPerTarget is how often a full copy asks each sender for its drops.
 const asksPerTarget = 20
 
-// Room is what a driver knows of the process's memory. Its methods are called with a copy's lock held.
+// Room is what a driver knows of the process's memory. All methods but Allocate are called with a copy's lock held.
 type Room interface {
 	// Take says that rows have grown by some bytes.
 	Take(bytes int64)
 	// Short reports whether they may grow no further.
 	Short() bool
+	// Allocate returns a buffer, or nil if there is no room for it now. A claimant that is not nil then Waits until there is.
+	Allocate(claimant any, bytes int) []byte
+	Waits(claimant any) bool
 }
 
 // SetRoom comes before the node has any peer. Without it, memory is never short.
@@ -58,7 +61,7 @@ func (c *Copy) stopIfOutgrown(before int64) {
 
 // pauseWhileFull returns how much longer than usual the copy waits between two subscriptions to one peer.
 func (c *Copy) pauseWhileFull() time.Duration {
-	if c.isFull() {
+	if c.isFull() || c.waitsForLayerRoom() {
 		return c.Options.Target / asksPerTarget
 	}
 	return 0

@@ -9,7 +9,16 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-type fixedRoom struct{ left int64 }
+// anyLayerFits is the part of a Room that tests of rows do not use.
+type anyLayerFits struct{}
+
+func (anyLayerFits) Allocate(_ any, bytes int) []byte { return make([]byte, bytes) }
+func (anyLayerFits) Waits(any) bool                   { return false }
+
+type fixedRoom struct {
+	anyLayerFits
+	left int64
+}
 
 func (r *fixedRoom) Take(bytes int64) { r.left -= bytes }
 func (r *fixedRoom) Short() bool      { return r.left <= 0 }
@@ -67,7 +76,10 @@ func TestACopyWithNoRoomTakesChangesThatNeedNone(t *testing.T) {
 }
 
 // heldRoom is short while a copy holds more than some bytes.
-type heldRoom struct{ held, limit int64 }
+type heldRoom struct {
+	anyLayerFits
+	held, limit int64
+}
 
 func (r *heldRoom) Take(bytes int64) { r.held += bytes }
 func (r *heldRoom) Short() bool      { return r.held > r.limit }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
 const (
@@ -19,20 +21,43 @@ const (
 	unknownStep = 64 << 20
 )
 
-// Room says whether a process has memory for more rows. It is safe for concurrent use.
+// Room says whether a process has memory for more rows, and reserves it for larger things (reserve.go). It is safe for concurrent use.
 //
 // A fill can take a small margin between two ticks of any clock. So growth itself brings the next measurement on.
 type Room struct {
 	read func(age time.Duration) []pool
+	// clock and collector may be nil in tests.
+	clock     func() time.Duration
+	collector *collector
 
 	short atomic.Bool
 	// step is how many more bytes rows may take before the next measurement.
 	step      atomic.Int64
 	measuring sync.Mutex
+
+	// reserved is what has been granted, and may not be resident yet.
+	reserved  atomic.Int64
+	reserving sync.Mutex
+	line      line
+}
+
+// space is the result of a measurement, in bytes. Each field is that of the pool which allows least.
+type space struct {
+	// forRows, beyondMargin and beyondDip are what rows, large claims and small claims may take. They can be negative.
+	forRows, beyondMargin, beyondDip float64
+	// dip is the size of the largest small claim.
+	dip float64
 }
 
 // NewRoom returns the room of this process. Where the system does not tell, it is never short.
-func NewRoom() *Room { return &Room{read: poolsWithin} }
+func NewRoom() *Room { return &Room{read: poolsWithin, clock: clock.Now, collector: new(collector)} }
+
+func (r *Room) now() time.Duration {
+	if r.clock == nil {
+		return 0
+	}
+	return r.clock()
+}
 
 // Short reports whether the last measurement found no room.
 func (r *Room) Short() bool { return r.short.Load() }
@@ -44,26 +69,43 @@ func (r *Room) Take(bytes int64) {
 	}
 }
 
-// Measure returns how many more bytes rows may take, which is infinite if that is not known. Call it now and then, or no shortage ends.
-func (r *Room) Measure() (bytes float64) { return r.measure(readingLasts) }
+// Measure returns how many more bytes rows may take, which is infinite if that is not known.
+// One goroutine must call it now and then, or no shortage ends, and no claim gets its turn.
+func (r *Room) Measure() (bytes float64) {
+	left := r.measure(readingLasts)
+	if anyWaits := r.line.deal(r.now(), left); r.collector != nil {
+		if anyWaits {
+			r.collector.reclaim()
+			left = r.measure(0)
+			r.line.deal(r.now(), left)
+		}
+		r.collector.confine(left.forRows)
+	}
+	return max(left.forRows, 0)
+}
 
-func (r *Room) measure(age time.Duration) (bytes float64) {
+func (r *Room) measure(age time.Duration) space {
 	r.measuring.Lock()
 	defer r.measuring.Unlock()
+	reserved := float64(r.reserved.Load()) // before the reading, so that what settles meanwhile counts twice and not never
 	pools := r.read(age)
+	unknown := math.Inf(1)
+	left := space{unknown, unknown, unknown, unknown}
 	if len(pools) == 0 {
 		r.step.Store(unknownStep)
-		return math.Inf(1)
+		return left
 	}
-	bytes = math.Inf(1)
 	for _, p := range pools {
-		margin := min(marginShare*p.total+marginBytes, p.total/4)
+		free, margin := p.free-reserved, min(marginShare*p.total+marginBytes, p.total/4)
+		left.beyondMargin = min(left.beyondMargin, free-margin)
+		left.beyondDip = min(left.beyondDip, free-(1-dipShare)*margin)
+		left.dip = min(left.dip, dipShare*margin)
 		if r.Short() {
 			margin *= 1 + recoveredShare
 		}
-		bytes = min(bytes, p.free-margin)
+		left.forRows = min(left.forRows, free-margin)
 	}
-	r.short.Store(bytes <= 0)
-	r.step.Store(max(int64(bytes/stepsToFull), leastStep))
-	return max(bytes, 0)
+	r.short.Store(left.forRows <= 0)
+	r.step.Store(max(int64(left.forRows/stepsToFull), leastStep))
+	return left
 }

@@ -23,6 +23,10 @@ const (
 	growthSpan, sampleEvery = 10 * time.Minute, 2 * time.Second
 	// A node warns once its room would last less than warnAhead, or is less than warnShare of its rows.
 	warnAhead, warnShare = 6 * time.Hour, 0.05
+	// Layers take turns on a node that has little room. One that has waited for starvedAfter is taken not to fit.
+	starvedAfter = 10 * time.Second
+	// retryBatchEvery is about how long another partition's batch keeps its room.
+	retryBatchEvery = pollEvery / 5
 )
 
 var errFull = errors.New("has no memory for more rows: a partition that grows takes no more changes, and is served until the bound. " +
@@ -34,6 +38,8 @@ type outlook struct {
 	room float64
 	// secondsLeft is how long that will last. It is infinite unless it is time to warn, and zero once memory is short.
 	secondsLeft float64
+	// starved is the size of a dense layer that does not fit, or zero.
+	starved int64
 }
 
 // growth measures how fast a node's rows grow.
@@ -77,6 +83,9 @@ func newMemoryWatch() *memoryWatch {
 
 func (w *memoryWatch) trouble() error {
 	switch last := w.last.Load(); {
+	case last.starved > 0:
+		return fmt.Errorf("has no memory for a dense layer of %s beside the version that it serves: that partition takes no more changes, "+
+			"and is served until the bound. Raise the memory limit, or add shards", humanize.Bytes(uint64(last.starved)))
 	case last.secondsLeft == 0:
 		return errFull
 	case !math.IsInf(last.secondsLeft, 1):
@@ -112,12 +121,12 @@ func (n *Node) watchMemory(ctx context.Context) {
 			rows += held
 		}
 		next := trend.forecast(now, float64(rows), n.memory.room.Measure())
-		if n.memory.room.Short() {
+		if next.starved = n.memory.room.Starved(starvedAfter); next.starved > 0 || n.memory.room.Short() {
 			next.room, next.secondsLeft = 0, 0
 		}
 		switch last := n.memory.last.Swap(&next); {
 		case next.secondsLeft == 0 && last.secondsLeft != 0:
-			n.log.Error("memory is short", "reason", errFull, "rows", humanize.Bytes(uint64(rows)))
+			n.log.Error("memory is short", "reason", n.memory.trouble(), "rows", humanize.Bytes(uint64(rows)))
 		case next.secondsLeft != 0 && last.secondsLeft == 0:
 			n.log.Info("there is memory for more rows again")
 		}
@@ -141,13 +150,22 @@ func (c roomyCopy) Load(now time.Duration, from io.Reader) error {
 	return err
 }
 
-// Replay waits likewise. A batch is copied as it is read and again as it is parsed, before its rows take their room.
-func (c roomyCopy) Replay(batch []byte) error {
-	const copiesOfABatch = 3
-	c.room.Take(copiesOfABatch * int64(len(batch)))
-	if awaitRoom(c.ctx, c.room) != nil {
-		return checkpoint.ErrLoadAbandoned
+// Allocate waits likewise, and then for the room of one batch of a log.
+func (c roomyCopy) Allocate(bytes int) ([]byte, error) {
+	for awaitRoom(c.ctx, c.room) == nil {
+		if batch := c.room.Allocate(c.Copy, bytes); batch != nil {
+			return batch, nil
+		}
+		if !clock.Sleep(c.ctx, retryBatchEvery) {
+			break
+		}
 	}
+	return nil, checkpoint.ErrLoadAbandoned
+}
+
+// Replay counts what a batch takes: it is copied as it is parsed, and its rows may be new.
+func (c roomyCopy) Replay(batch []byte) error {
+	c.room.Take(int64(len(batch)))
 	_, before := c.Unsaved()
 	err := c.pacedCopy.Replay(batch)
 	_, after := c.Unsaved()

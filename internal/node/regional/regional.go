@@ -155,7 +155,7 @@ func (n *Node) Ready() error {
 	if err := n.unreadMarks.Load(); err != nil {
 		return *err
 	}
-	if !n.loaded.Load() && n.memory.room.Short() {
+	if !n.loaded.Load() && (n.memory.room.Short() || n.memory.room.Starved(starvedAfter) > 0) {
 		return errNoRoomToLoad
 	}
 	if !n.loaded.Load() {

@@ -100,7 +100,7 @@ func TestABatchOfAnyLengthIsReadBack(t *testing.T) {
 		}
 		want = append(want, length)
 	}
-	_, err := replayLog(folder, f.name, func(batch []byte) error { got = append(got, len(batch)); return nil })
+	_, err := replayLog(folder, f.name, allocateFreely, func(batch []byte) error { got = append(got, len(batch)); return nil })
 	if err != nil || len(got) < len(want) || !slices.Equal(got[len(got)-len(want):], want) {
 		t.Errorf("batches of %v bytes were written, and %v were read (%v)", want, got, err)
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -152,9 +151,14 @@ func (w *logWriter) sync() error {
 	return w.file.Sync()
 }
 
+// allocator returns a new buffer.
+type allocator = func(bytes int) ([]byte, error)
+
+func allocateFreely(bytes int) ([]byte, error) { return make([]byte, bytes), nil }
+
 // replayLog calls apply with each batch of a checkpoint's log, and returns where those end. If
-// the checkpoint has no log of its own, the error is fs.ErrNotExist.
-func replayLog(folder disk.FS, checkpoint string, apply func(batch []byte) error) (logEnd, error) {
+// the checkpoint has no log of its own, the error is fs.ErrNotExist. Each batch has a buffer of its own, which apply may keep.
+func replayLog(folder disk.FS, checkpoint string, allocate allocator, apply func(batch []byte) error) (logEnd, error) {
 	sum, err := fingerprint(folder, checkpoint)
 	if err != nil {
 		return logEnd{}, err
@@ -177,9 +181,8 @@ func replayLog(folder disk.FS, checkpoint string, apply func(batch []byte) error
 		return logEnd{}, fs.ErrNotExist
 	}
 	end := logEnd{size: int64(len(header)), chain: binary.LittleEndian.Uint64(header[len(logMagic):])}
-	var buffer []byte
 	for {
-		buffer, err = readBatch(file, size-end.size, buffer)
+		buffer, err := readBatch(file, size-end.size, allocate)
 		if buffer == nil {
 			return end, err
 		}
@@ -196,19 +199,23 @@ func replayLog(folder disk.FS, checkpoint string, apply func(batch []byte) error
 }
 
 // readBatch returns the next batch with its length and checksum, or nil if the bytes that are left cannot hold it.
-func readBatch(file io.Reader, left int64, buffer []byte) ([]byte, error) {
+func readBatch(file io.Reader, left int64, allocate allocator) ([]byte, error) {
 	if left < lengthBytes+checksumBytes {
 		return nil, nil
 	}
-	buffer = slices.Grow(buffer[:0], lengthBytes)[:lengthBytes]
-	if _, err := io.ReadFull(file, buffer); err != nil {
+	var length [lengthBytes]byte
+	if _, err := io.ReadFull(file, length[:]); err != nil {
 		return nil, err
 	}
-	rest := int64(binary.LittleEndian.Uint32(buffer)) + checksumBytes
+	rest := int64(binary.LittleEndian.Uint32(length[:])) + checksumBytes
 	if rest > min(left-lengthBytes, maxBatchBytes) {
 		return nil, nil
 	}
-	buffer = slices.Grow(buffer, int(rest))[:lengthBytes+rest]
+	buffer, err := allocate(lengthBytes + int(rest))
+	if err != nil {
+		return nil, err
+	}
+	copy(buffer, length[:])
 	if _, err := io.ReadFull(file, buffer[lengthBytes:]); err != nil {
 		return nil, err
 	}

@@ -47,8 +47,14 @@ type Logger interface {
 	// If some change was left out, it returns nothing, reports that, and stops gathering.
 	TakeLog() (_ []Batch, complete bool)
 	StopLog()
-	// Replay applies a batch. After an error the copy is still sound, but may have a part of the batch.
+	// Replay applies a batch, and may keep its bytes. After an error the copy is still sound, but may have a part of the batch.
 	Replay(batch []byte) error
+}
+
+// Allocator is a Copy that reserves the memory into which each batch of its log is read.
+type Allocator interface {
+	// Allocate may wait for room. Its only error is ErrLoadAbandoned.
+	Allocate(bytes int) ([]byte, error)
 }
 
 // A log is synced once it has eagerSyncBytes that are not, and at least syncsPerTarget times in a
@@ -87,7 +93,11 @@ func (l *logging) running() bool { return l.writer != nil || l.resume != nil }
 
 // replay applies the log of a checkpoint that was just loaded, and prepares to append to it.
 func (c *Cache) replay(now time.Duration, f *file) {
-	end, err := replayLog(c.folder, f.name, f.copy.Replay)
+	allocate := allocateFreely
+	if careful, is := f.copy.(Allocator); is {
+		allocate = careful.Allocate
+	}
+	end, err := replayLog(c.folder, f.name, allocate, f.copy.Replay)
 	switch {
 	case err == nil:
 		f.resume = func() (*logWriter, error) { return reopenLog(c.folder, f.name, end) }

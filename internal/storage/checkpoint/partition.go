@@ -71,7 +71,7 @@ func ReadPartition(folder disk.FS, owner disk.Identity, id clusterid.ID, copyID 
 
 // ReplayPartition calls apply with each batch in the log of the file that ReadPartition reads. There may be no log.
 func ReplayPartition(folder disk.FS, copyID partition.CopyID, apply func(batch []byte) error) error {
-	_, err := replayLog(folder, fileName(copyID), apply)
+	_, err := replayLog(folder, fileName(copyID), allocateFreely, apply)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

@@ -22,14 +22,14 @@ func (t *Table) Load() *Loader {
 	return &Loader{table: t}
 }
 
-// Add takes a row as Set does, or reports false if its key is not above the last.
+// Add takes a row as Adopt does, or reports false if its key is not above the last.
 func (l *Loader) Add(r row.Row) bool {
 	t := l.table
 	if t.records.Len() > 0 && r.Key <= l.last {
 		return false
 	}
 	l.last = r.Key
-	t.Set(t.allocate(r.Key), r.Version, r.Value)
+	t.Adopt(t.allocate(r.Key), r.Version, r.Value)
 	return true
 }
 

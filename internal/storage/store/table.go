@@ -131,11 +131,19 @@ func (t *Table) allocate(key row.Key) Slot {
 // Set gives a row a version and a copy of value. A nil value makes it a
 // tombstone; any other must be of the table's width.
 func (t *Table) Set(slot Slot, version row.Version, value []byte) {
+	if t.id.Dense() {
+		value = slices.Clone(value)
+	}
+	t.Adopt(slot, version, value)
+}
+
+// Adopt is Set, but keeps a layer's very bytes, to which nobody may write afterwards. Any other value is still copied.
+func (t *Table) Adopt(slot Slot, version row.Version, value []byte) {
 	record := t.records.At(uint32(slot))
 	switch {
 	case t.id.Dense():
 		t.layerBytes += int64(len(value) - len(t.layers[slot]))
-		t.layers[slot] = slices.Clone(value)
+		t.layers[slot] = value
 		t.recount()
 	case value == nil:
 	case len(value) == len(record)-valueOffset-checksumBytes:

@@ -1,0 +1,84 @@
+package headroom
+
+import (
+	"testing"
+	"time"
+)
+
+const megabyte = 1_000_000
+
+// testedRoom has a limit of 1,000 MB, and so a margin of about 64.
+type testedRoom struct {
+	Room
+	free float64
+	now  time.Duration
+}
+
+func roomWith(free float64) *testedRoom {
+	r := &testedRoom{free: free * megabyte}
+	r.read = func(time.Duration) []pool { return []pool{{free: r.free, total: 1000 * megabyte}} }
+	r.clock = func() time.Duration { return r.now }
+	return r
+}
+
+// take reserves some megabytes, and makes them resident.
+func (r *testedRoom) take(claimant any, size int64) bool {
+	settle, granted := r.Reserve(claimant, size*megabyte)
+	if granted {
+		r.free -= float64(size * megabyte)
+		settle()
+	}
+	return granted
+}
+
+func TestWhatIsReservedCountsBeforeItIsResident(t *testing.T) {
+	r, granted := roomWith(300), 0
+	for claimant := range 10 {
+		if _, ok := r.Reserve(claimant, 50*megabyte); ok {
+			granted++
+		}
+	}
+	if granted != 4 {
+		t.Errorf("%d claims of 50 MB were granted, in room for 4", granted)
+	}
+}
+
+func TestAClaimThatWasRefusedGoesBeforeLaterOnes(t *testing.T) {
+	r := roomWith(130)
+	if !r.take("busy", 50) || r.take("other", 50) || !r.Waits("other") {
+		t.Fatal("there should be room for just one")
+	}
+	r.free += 50 * megabyte
+	if r.take("busy", 50) {
+		t.Error("a claimant went twice while another waited")
+	}
+	if r.Measure(); r.Waits("other") || !r.Waits("busy") || !r.take("other", 50) {
+		t.Error("the first in line did not get the room")
+	}
+}
+
+func TestAClaimThatCannotFitOrIsNotRepeatedHoldsUpNobody(t *testing.T) {
+	r := roomWith(110)
+	if r.take("large", 60) || !r.take("small", 40) || r.take("gone", 40) {
+		t.Fatal("there should be room for just one small claim")
+	}
+	r.free += 40 * megabyte
+	r.Measure()
+	r.now += turnLasts
+	if r.Measure(); !r.take("small", 40) {
+		t.Error("room is still kept for a claimant that has not come back")
+	}
+	if starved := r.Starved(turnLasts); starved != 60*megabyte {
+		t.Errorf("a claim of %d bytes is said not to fit", starved)
+	}
+}
+
+func TestSmallClaimsGoOnInHalfOfTheMarginOnceRowsHaveStopped(t *testing.T) {
+	r, granted := roomWith(63), 0
+	for r.take(nil, 10) {
+		granted++
+	}
+	if granted != 3 || !r.Short() {
+		t.Errorf("%d claims of 10 MB were granted, and that memory is short is %v", granted, r.Short())
+	}
+}
