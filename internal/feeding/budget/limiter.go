@@ -158,10 +158,14 @@ func (lim *Limiter) Open(site string) (*Flow, error) {
 	if link == nil || link.budget == 0 {
 		return nil, fmt.Errorf("no link to site %q has a budget; add one under links in the configuration", site)
 	}
+	return lim.open(site, link), nil
+}
+
+func (lim *Limiter) open(site string, link *limit) *Flow {
 	flow := &Flow{limiter: lim, site: site, link: link, meter: meter{tunnel: lim.tunnel}}
 	link.flows++
 	lim.flows = append(lim.flows, flow)
-	return flow, nil
+	return flow
 }
 
 // Deal gives a turn to each waiting flow that the budgets have room for. Call

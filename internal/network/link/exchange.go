@@ -166,14 +166,9 @@ func (x *Exchange) SetCallers(bySite map[string]int) {
 	x.throttle.with(func(now time.Duration, limiter *budget.Limiter) { limiter.SetCallers(now, bySite) })
 }
 
-// Charge counts against the link to a site, if there is one, a connection that was refused with so many bytes.
+// Charge counts against the egress, and the link to a site if there is one, a connection that was refused with so many bytes.
 func (x *Exchange) Charge(site string, bytes int) {
-	x.throttle.with(func(now time.Duration, limiter *budget.Limiter) {
-		if flow, err := limiter.Open(site); err == nil {
-			flow.Connect(now, bytes)
-			flow.Close()
-		}
-	})
+	x.throttle.with(func(now time.Duration, limiter *budget.Limiter) { limiter.ChargeRefusal(now, site, bytes) })
 }
 
 // SetShare sets or renews this node's part of the budgets.

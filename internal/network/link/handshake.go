@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/budget"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/network/admission"
@@ -210,6 +211,8 @@ func (x *Exchange) answer(ctx context.Context, conn *net.TCPConn) {
 	}
 	if err := x.meterIfRemote(s, caller.Node.Site); err != nil {
 		x.logRefusal(conn, caller.Node, err)
+		x.Charge(caller.Node.Site, 0)
+		clock.Sleep(s.ctx, budget.StrangerWait)
 		return // with no budget, not even a refusal may be sent
 	}
 	caller, err = x.greet(s, caller)

@@ -49,7 +49,7 @@ func (p *Port) refuseElsewhere(ctx context.Context, conn *net.TCPConn, accepted 
 		return nil
 	}
 	p.guard.refused(conn.RemoteAddr().String(), reason)
-	if p.Charge != nil && site != "" {
+	if p.Charge != nil {
 		p.Charge(site, refusalBytes)
 	}
 	say := sayOtherSite
