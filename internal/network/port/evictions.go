@@ -47,8 +47,11 @@ func (e *evictions) note(excess admission.Excess, from net.Addr) {
 	e.last[excess] = eviction{from, clock.Now()}
 }
 
-// Trouble names each excess that has lately caused an eviction, and a client that had part in it. It is nil if there is none.
-func (p *Port) Trouble() error { return p.evictions.trouble(clock.Now()) }
+// Trouble says if the port answers other sites. It also names each excess that has lately caused an eviction,
+// and a client that had part in it. It is nil if all is well.
+func (p *Port) Trouble() error {
+	return errors.Join(p.listener.trouble(), p.evictions.trouble(clock.Now()))
+}
 
 func (e *evictions) trouble(now time.Duration) (trouble error) {
 	e.mu.Lock()

@@ -1,7 +1,7 @@
 package port
 
 // Any answer to a caller of another site puts bytes on a link, most of them the kernel's, and nothing bounds the number of
-// such callers. So they get none: the listener's filter drops their SYNs. Feeds are the only connections that may cross
+// such callers. So they get none: the kernel drops the SYNs that the listener's filter does not pass. Feeds are the only connections that may cross
 // a link, and they are known by their source ports. Those pass from any address, so that a relay which is not listed is still counted.
 
 import (
@@ -34,7 +34,9 @@ type filter struct {
 func (p *Port) filterCallers(placing *sites.Map, feeds bool) {
 	own, err := ownAddresses(p.listener)
 	if err == nil {
-		err = filter{zones: placing.Zones(own), feeds: feeds, neighbours: !placing.Known()}.attach(p.listener)
+		err = p.listener.setFilter(filter{zones: placing.Zones(own), feeds: feeds, neighbours: !placing.Known()})
+	} else {
+		p.listener.removeFilter(err)
 	}
 	if err != nil && p.guard.Log != nil {
 		p.guard.Log.Warn("cannot have the kernel ignore callers of other sites, so refusing them takes bytes that no budget may count", "error", err)
@@ -42,7 +44,7 @@ func (p *Port) filterCallers(placing *sites.Map, feeds bool) {
 }
 
 // ownAddresses returns those at which a listener can be called.
-func ownAddresses(listener *net.TCPListener) ([]netip.Addr, error) {
+func ownAddresses(listener net.Listener) ([]netip.Addr, error) {
 	if bound := addressOf(listener.Addr()); !bound.IsUnspecified() {
 		return []netip.Addr{bound}, nil
 	}

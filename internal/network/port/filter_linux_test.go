@@ -59,7 +59,7 @@ func TestTheFirstZoneThatHasACallerDecides(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer listener.Close()
-		if err := (filter{zones: each.zones}).attach(listener); err != nil {
+		if err := listener.setFilter(filter{zones: each.zones}); err != nil {
 			t.Fatal(err)
 		}
 		if got := isAnswered(t, listener.Addr(), each.caller, anyPort); got != each.want {

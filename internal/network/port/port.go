@@ -91,7 +91,7 @@ type Port struct {
 	memory      *memory
 	evictions   *evictions
 	direct      *directLookups
-	listener    *net.TCPListener
+	listener    *listener
 	// probes is the HTTP of callers without a certificate, on a node that has one.
 	rpc, web, probes, feeds *branch
 	health                  *health.Server
@@ -99,18 +99,6 @@ type Port struct {
 	healthWatched           chan struct{} // wakes keepHealthPublished
 	publishing              sync.Mutex    // so that an older state of health never replaces a newer
 	published               grpc_health_v1.HealthCheckResponse_ServingStatus
-}
-
-// listenTCP listens without keep-alive probes or multipath options, which are bytes that no budget has allowed.
-// A multipath socket would take no filter either, and filter.go needs one.
-func listenTCP(address string) (*net.TCPListener, error) {
-	config := net.ListenConfig{KeepAlive: -1, Control: limitAnswersToSYNs}
-	config.SetMultipathTCP(false)
-	listener, err := config.Listen(context.Background(), "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return listener.(*net.TCPListener), nil
 }
 
 // Listen opens the port. Connections wait in the kernel until Serve is called.
@@ -201,7 +189,7 @@ func (p *Port) Serve(ctx context.Context) error {
 	if p.Sites != nil {
 		tasks.Go(func() error { p.Sites.Run(ctx, p.placeAgain); return nil })
 	} else {
-		detachFilter(p.listener)
+		p.listener.removeFilter(nil)
 	}
 	tasks.Go(func() error {
 		<-ctx.Done()

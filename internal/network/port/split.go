@@ -75,7 +75,6 @@ func (p *Port) handOver(ctx context.Context, conn *net.TCPConn, accepted *connec
 
 // sort finds a connection's branch, and returns the connection as that branch should see it.
 func (p *Port) sort(ctx context.Context, conn *net.TCPConn, accepted *connection) (*branch, net.Conn, error) {
-	detachFilter(conn) // it has inherited the listener's, which would run for every packet
 	first, err := peek(conn)
 	if err != nil {
 		return nil, nil, err

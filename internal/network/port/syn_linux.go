@@ -3,7 +3,6 @@ package port
 import (
 	"encoding/binary"
 	"math"
-	"net"
 	"slices"
 	"syscall"
 
@@ -20,43 +19,22 @@ func limitAnswersToSYNs(_, _ string, listener syscall.RawConn) error {
 	})
 }
 
-// attach replaces the listener's filter. After an error it has none, since the last may shut out callers that now belong here.
-// An accepted socket inherits the filter, which passes every packet of an open connection.
-func (f filter) attach(listener *net.TCPListener) (failure error) {
-	raw, err := listener.SyscallConn()
-	if err != nil {
-		return err
-	}
-	program := f.program()
-	_ = raw.Control(func(fd uintptr) { // it fails only once the listener is closed
-		failure = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(min(len(program), math.MaxUint16)), Filter: &program[0]})
-	})
-	if failure != nil {
-		detachFilter(listener)
-	}
-	return failure
-}
-
-func detachFilter(socket syscall.Conn) {
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) // it fails if there is none
-		})
-	}
-}
-
-// A classic BPF program sees a packet from the TCP header on, and the IP header at a special offset.
+// The program sees a packet's headers only at a special offset. It runs for the packets that belong to no connection.
 const (
-	sourcePort, tcpFlags, synFlag = 0, 13, 0x02
 	ipHeader                      = 0xFFF00000 // SKF_NET_OFF
+	sourcePort, tcpFlags, synFlag = 0, 13, 0x02
+	nextHeader6, length6          = ipHeader + 6, 40
 	hopsLeft4, hopsLeft6          = ipHeader + 8, ipHeader + 7
 	source4, source6              = ipHeader + 12, ipHeader + 8
 	// firstHops is the time to live with which Linux and macOS send a packet.
 	firstHops = 64
 
-	loadByte  = unix.BPF_LD | unix.BPF_B | unix.BPF_ABS
-	loadHalf  = unix.BPF_LD | unix.BPF_H | unix.BPF_ABS
-	loadWord  = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS
+	loadByte = unix.BPF_LD | unix.BPF_B | unix.BPF_ABS
+	loadWord = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS
+	// These add the index register to their offset.
+	loadByteOfTCP = unix.BPF_LD | unix.BPF_B | unix.BPF_IND
+	loadHalfOfTCP = unix.BPF_LD | unix.BPF_H | unix.BPF_IND
+
 	ifEqual   = unix.BPF_JMP | unix.BPF_JEQ
 	ifAtLeast = unix.BPF_JMP | unix.BPF_JGE
 	ifAnySet  = unix.BPF_JMP | unix.BPF_JSET
@@ -64,16 +42,25 @@ const (
 
 type program = []unix.SockFilter
 
-var pass, drop = unix.SockFilter{Code: unix.BPF_RET, K: math.MaxUint32}, unix.SockFilter{Code: unix.BPF_RET}
+var pass, drop = unix.SockFilter{Code: unix.BPF_RET, K: hearingListener}, unix.SockFilter{Code: unix.BPF_RET, K: deafListener}
 
 func (f filter) program() program {
-	head := program{{Code: loadByte, K: tcpFlags}, {Code: ifAnySet, K: synFlag, Jt: 1}, pass}
+	// Each begins by putting the length of the IP header in the index register.
+	of4 := slices.Concat(program{
+		{Code: loadByte, K: ipHeader},
+		{Code: unix.BPF_ALU | unix.BPF_AND, K: 0x0F}, // which counts words
+		{Code: unix.BPF_ALU | unix.BPF_LSH, K: 2},
+		{Code: unix.BPF_MISC | unix.BPF_TAX},
+	}, f.passByTCPHeader())
+	of6 := slices.Concat(program{{Code: unix.BPF_LDX | unix.BPF_IMM, K: length6}}, f.passByTCPHeader())
+	// An extension header hides TCP's. Such a packet may be a feed's, and otherwise its address decides.
+	hidden := unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JA, K: uint32(len(of6))}
 	if f.feeds {
-		head = append(head, program{{Code: loadHalf, K: sourcePort}, {Code: ifAtLeast, K: firstFeedPort, Jf: 2}, {Code: ifAnySet, K: 1, Jf: 1}, pass}...)
+		hidden = pass
 	}
-	var of4, of6 program
+	of6 = slices.Concat(program{{Code: loadByte, K: nextHeader6}, {Code: ifEqual, K: unix.IPPROTO_TCP, Jt: 1}, hidden}, of6)
 	if f.neighbours {
-		of4, of6 = passNeighbours(hopsLeft4), passNeighbours(hopsLeft6)
+		of4, of6 = append(of4, passNeighbours(hopsLeft4)...), append(of6, passNeighbours(hopsLeft6)...)
 	}
 	for _, zone := range f.zones {
 		if zone.Addr().Is4() {
@@ -82,12 +69,21 @@ func (f filter) program() program {
 			of6 = append(of6, decide(zone, source6)...)
 		}
 	}
-	return slices.Concat(head, program{
+	return slices.Concat(program{
 		{Code: loadByte, K: ipHeader},
 		{Code: unix.BPF_ALU | unix.BPF_RSH, K: 4}, // the version of IP
 		{Code: ifEqual, K: 4, Jt: 1},
 		{Code: unix.BPF_JMP | unix.BPF_JA, K: uint32(len(of4) + 1)},
 	}, of4, program{drop}, of6, program{drop})
+}
+
+// passByTCPHeader passes feeds, if the filter does, and all that is no SYN. So the caller of an earlier process learns that its connection has ended.
+func (f filter) passByTCPHeader() program {
+	others := program{{Code: loadByteOfTCP, K: ipHeader + tcpFlags}, {Code: ifAnySet, K: synFlag, Jt: 1}, pass}
+	if !f.feeds {
+		return others
+	}
+	return append(others, program{{Code: loadHalfOfTCP, K: ipHeader + sourcePort}, {Code: ifAtLeast, K: firstFeedPort, Jf: 2}, {Code: ifAnySet, K: 1, Jf: 1}, pass}...)
 }
 
 func passNeighbours(hopsLeft uint32) program {

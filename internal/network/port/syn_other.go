@@ -3,7 +3,7 @@
 package port
 
 import (
-	"net"
+	"errors"
 	"syscall"
 )
 
@@ -11,6 +11,9 @@ import (
 
 func limitAnswersToSYNs(_, _ string, _ syscall.RawConn) error { return nil }
 
-func (filter) attach(*net.TCPListener) error { return nil }
-
-func detachFilter(syscall.Conn) {}
+func (l *listener) steer(filter) error {
+	if addressOf(l.Addr()).IsLoopback() {
+		return nil // no other site can call it
+	}
+	return errors.New("only Linux can")
+}
