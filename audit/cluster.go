@@ -64,7 +64,6 @@ type layout struct {
 	boundOff        bool          // The files say `bound: off`.
 	extraTable      int           // The dimension of a table that is in the files, but not in the model.
 	unlisted        int           // A region that the files leave out, or zero.
-	unprivileged    bool          // Nodes are held to the modes of their files.
 	interrupted     bool          // The commands of a rescue are killed, and so are nodes while those run.
 	earlier         bool          // Nodes run the program of --earlier until they are upgraded.
 }
@@ -348,10 +347,9 @@ func (r *run) start(nodes ...*node) {
 		if r.layout.earlier && !n.upgraded.Load() {
 			program = earlier
 		}
-		args := []string{"--net=/run/netns/" + n.name, program, n.role, "--name", n.listedAs(), "--data", r.folder(n)}
-		if r.layout.unprivileged {
-			args = slices.Insert(args, 1, "setpriv", "--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all")
-		}
+		// As the systemd unit and the chart have it, a node has no capability. So it is held to the modes of its files too.
+		args := []string{"--net=/run/netns/" + n.name, "setpriv", "--bounding-set=-all", "--inh-caps=-all", "--no-new-privs",
+			program, n.role, "--name", n.listedAs(), "--data", r.folder(n)}
 		if n.role == "host" {
 			args = append(args, "--region", sites[n.site], "--shard", n.shard.String(), "--listen", n.ip+port,
 				"--relay", strings.Join(addresses(r.find(n.site, "relay")), ","), "--tls", r.path("certs", "host", sites[n.site]))

@@ -172,7 +172,7 @@ var scenarios = []scenario{
 	{name: "late-resends", about: "a leader is paused while a long route loses its packets, and its kernel resends them once its share has moved", layout: with(direct, small, threeOrigins, longBound, oneFullLink), play: lateResends},
 	{name: "mixed-folders", about: "nodes come back on files of two moments, or lose their folders as they run", layout: with(either, small, threeOrigins), play: mixedFolders},
 	{name: "no-descriptors", about: "running nodes can open no file or connection for a while, among restarts and resets", layout: with(either, small, shortBound, threeOrigins), play: noDescriptors},
-	{name: "forbidden-files", about: "nodes may not read or write some of their files for a while, up to all of a site at once; nothing may be lost", layout: with(either, small, threeOrigins, longBound, unprivileged), play: forbiddenFiles},
+	{name: "forbidden-files", about: "nodes may not read or write some of their files for a while, up to all of a site at once; nothing may be lost", layout: with(either, small, threeOrigins, longBound), play: forbiddenFiles},
 	{name: "unlisted-hosts", about: "hosts are cut off from relays that do not serve, for over a minute but within the bound, and no lookup may fail", layout: with(direct, longBound, dedicatedRelays, withPython), play: unlistedHosts},
 	{name: "moving-relays", about: "relays move to other addresses under their names; the old processes run on, and hosts restart", layout: with(either, small, longBound, twoServingRelays), play: moveRelays},
 	{name: "reshard-in-chaos", about: "a region goes to another number of shards, while its nodes come back on bad folders", layout: with(direct, small, longBound), play: reshardInChaos},
@@ -255,7 +255,6 @@ func sixGroups(l *layout)        { l.groups = 6 }
 func wideExtraTable(l *layout)   { l.extraTable = 1024 }
 func sixHosts(l *layout)         { l.regions, l.hosts, l.hostShards, l.egress = 1, 6, 0, 0 }
 func careless(l *layout)         { l.careless = true }
-func unprivileged(l *layout)     { l.unprivileged = true }
 func dedicatedRelays(l *layout)  { l.relays, l.dedicated, l.hosts = 2, true, 2 }
 func interrupted(l *layout)      { l.interrupted = true }
 func oddWeights(l *layout)       { l.odd = true }
