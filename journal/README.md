@@ -31,6 +31,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A starting configuration](a-starting-configuration.md)
 - [Names, silent addresses and firewalls](names-and-networks.md)
 - [A node stops before its memory does](a-node-stops-before-its-memory.md)
+- [Memory is reserved before it is taken](memory-is-reserved.md)
 - [The origin's capacity](the-origins-capacity.md)
 - [An import holds its room](an-import-holds-its-room.md)
 - [Running on Kubernetes](running-on-kubernetes.md)
@@ -63,6 +64,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries at breaking fills, tails and positions](tries-against-relays-and-hosts.md)
 - [Relays and hosts keep checkpoints, and no log](relay-and-host-disks.md)
 - [Relays log coded blocks, and plain hosts write nothing](a-tenth-of-the-disk-writes.md)
+- [What waits for a relay's disk](what-waits-for-a-relays-disk.md)
 - [Rows live in slabs, behind an index in key order](storage.md)
 - [A relay is a host that also imports](a-relay-is-a-host.md)
 - [Changing a region's relays while it serves](changing-relays.md)
@@ -198,6 +200,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Judging every answer as it arrives](judging-answers.md)
 - [Checking a window with a sampler that stalls](budget-windows.md)
 - [A client of another site gets no answer](no-answer-for-other-sites.md)
+- [A deaf listener, in place of a socket filter](a-deaf-listener.md)
 - [A workload that starves rows](starvation.md)
 - [Separate machines](separate-machines.md)
 - [Three million rows a second](three-million-rows.md)

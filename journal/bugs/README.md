@@ -552,6 +552,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1424: [A tower's float64 tensors were rounded with no refusal](1424-float64-tower-is-rounded.md)
 - 1426: [C and Go rankers could not load a tower whose embedding had `norm_type=inf`](1426-infinite-option-in-a-record.md)
 - 1211: [Importing an older export emptied a table, without the promised question](1211-old-export-empties-a-table.md)
+- 1212: [A tower of 8 MB, or heavy load, stopped a relay's log](1212-log-stops-beside-a-large-tower.md)
 - 1213: [After a salvage of two models, one answered "not found" for every row](1213-salvage-of-two-models.md)
 - 1214: [A salvage that failed in doubt made half a table whole](1214-salvage-in-doubt-gives-a-receipt.md)
 - 1219: [An import stopped halfway when a `latest` link moved](1219-import-stops-when-a-link-moves.md)
@@ -559,6 +560,9 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1232: [Restores failed when done as the manual and the errors say](1232-restores-fail-as-printed.md)
 - 1480: [An export of some of a release's tables was promoted as the whole release](1480-export-of-some-tables-is-promoted.md)
 - 1219: [An import stopped halfway at `origin.capacity`, even if its result fitted](1219-import-stops-at-the-capacity.md)
+- 1262: [As shipped, with no capabilities, nodes answered other sites](1262-unprivileged-nodes-answer-other-sites.md)
+- 1263: [A removed region's relays took `egress` over its budget](1263-removed-region-passes-the-egress.md)
+- 1281: [Dense layers took hosts and relays far past their memory limit](1281-layers-pass-the-memory-limit.md)
 - 1292: [With uneven groups, ids were refused from 59% of the capacity](1292-uneven-groups-fill-early.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
