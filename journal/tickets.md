@@ -41,6 +41,10 @@ A model first tried these in a throw-away random model of one group, in which th
 
 [`internal/simulation/order`](../internal/simulation/order/doc.go) runs the real judge, entries and ledgers through kills, changes of leader, reloads from images that ran ahead, deletes and the capacity. Its checker searches for a legal order, and knows nothing of tickets. The archive `4783cbfe-yields` has yielded rows in its logs, and `yield_test.go` loads an image with them.
 
+The audit's new scenario `killed-trainers` counted 281 breaches in 62 kills on `4783cbfe`, and none in 63 with tickets. The deadlock's load ran for 150 s six times of six, where it had stopped after 8 to 104 s.
+
+Two checkers had to learn the put-back, and each first raised false alarms. The audit took a put-back for a value "served before it was sent", when a later write of the same bytes was acknowledged under its version. A tester's checker had to learn that a killed trainer's last copy can land, beaten, after its successor's whole call, and that one with the successor's very bytes takes its own version.
+
 ## Costs
 
 - The Raft protocol is 8, and an origin's folder has format 9. There are three new kinds of entry, and images have the ranks.
