@@ -32,7 +32,7 @@ func (c *Catalog) UnmarshalJSON(text []byte) error {
 		Releases map[string]olderRelease
 		Receipts json.RawMessage
 	}
-	if err := json.Unmarshal(text, (*withoutMethods)(c)); err != nil || len(c.Releases) == 0 {
+	if err := json.Unmarshal(text, (*withoutMethods)(c)); err != nil || len(c.Releases) == 0 || c.Receipts.Upgraded {
 		return err
 	}
 	if err := json.Unmarshal(text, &older); err != nil || older.Receipts != nil {

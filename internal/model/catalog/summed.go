@@ -34,3 +34,20 @@ func (s *Summed) Encode() ([]byte, error) {
 	}
 	return encoded, nil
 }
+
+// Decode is the package's Decode, but returns the summed catalog itself if the bytes are its own. A large one takes
+// a third of a second to decode, and each of a node's groups logs the same.
+func (s *Summed) Decode(encoded []byte) (*Catalog, error) {
+	if s.Sum == xxh3.Hash(encoded) && !s.Catalog.WasConverted() {
+		return s.Catalog, nil
+	}
+	return Decode(encoded)
+}
+
+// Of returns the sum of some catalog, which costs nothing if that is the summed one.
+func (s *Summed) Of(c *Catalog) *Summed {
+	if s.Catalog == c {
+		return s
+	}
+	return c.Summed()
+}

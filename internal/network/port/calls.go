@@ -19,7 +19,8 @@ const (
 	// maxStreams may be open for each streaming method.
 	maxStreams = 4096
 	// ordinaryRequest bounds a request of any method but a publish, whatever the node's own limit.
-	ordinaryRequest = 1 << 20
+	// The largest is the end of a load of 10,000 tables, which may name each three times, and give its options.
+	ordinaryRequest = 8 << 20
 )
 
 // traffic is what a method carries, which decides how its memory is counted.

@@ -69,10 +69,16 @@ func (own *ownCatalogs) read(answer *report.CatalogResponse) (recorded, file *ca
 // The flip would get a good checksum in every log. The check comes last, since a catalog shares memory with its parent.
 func (o *origin) catalogEntry(proposed *catalog.Catalog) ([]byte, error) {
 	entry := ledger.CatalogEntry(proposed)
-	if o.replica.CatalogDamaged() || o.ledgers[0].Catalog() != o.replica.Catalog() && o.ledgers[0].CatalogDamaged() {
+	if o.isCatalogDamaged(0) {
 		return nil, status.Error(codes.Unavailable, catalog.ErrDamaged.Error())
 	}
 	return entry, nil
+}
+
+// isCatalogDamaged looks at the node's catalog and at a group's, which is usually the same.
+func (o *origin) isCatalogDamaged(group int) bool {
+	l := o.ledgers[group]
+	return o.replica.CatalogDamaged() || l.Catalog() != o.replica.Catalog() && l.CatalogDamaged()
 }
 
 // awaitCatalogDamage returns an error, which stops the node, once a bit has flipped in its catalog or in a group's.
@@ -80,7 +86,7 @@ func (o *origin) catalogEntry(proposed *catalog.Catalog) ([]byte, error) {
 func (o *origin) awaitCatalogDamage(ctx context.Context) error {
 	turn := 0
 	for range clock.Ticks(ctx, catalog.CheckEvery) {
-		if o.replica.CatalogDamaged() || o.ledgers[turn].CatalogDamaged() {
+		if o.isCatalogDamaged(turn) {
 			return catalog.ErrDamaged
 		}
 		turn = (turn + 1) % len(o.ledgers)

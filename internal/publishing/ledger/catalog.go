@@ -37,7 +37,7 @@ func (l *Ledger) Logged() placement.Logged {
 }
 
 func (l *Ledger) applyCatalog(now time.Duration, body []byte) error {
-	proposed, err := catalog.Decode(body)
+	proposed, err := l.node.SummedCatalog().Decode(body)
 	if err != nil {
 		return entry.ErrMalformed
 	}
@@ -51,7 +51,7 @@ func (l *Ledger) record(now time.Duration, news *catalog.Catalog) {
 	l.node.Learn(merged) // first, so that no row can be published before the feeds know its table
 	l.followModels(now, merged)
 	if merged != l.Catalog() { // a new hash of the old one would hide its damage
-		l.catalog.Store(merged.Summed())
+		l.catalog.Store(l.node.SummedCatalog().Of(merged))
 		l.logged.Store(&placement.Logged{Revision: merged.Revision})
 	}
 }
