@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 )
 
 func TestAnImportThatARollbackShutsOutOpensNoTable(t *testing.T) {
@@ -30,4 +32,41 @@ func TestReopenRefusesABackupFromBeforeATableWithAReceiptHadRows(t *testing.T) {
 	c.checkCommandRefused("no rows of table items", "reopen")
 	c.mustCommand("reopen", "--force")
 	c.awaitHostRefusal(c.Hosts[0], "items", "restored after it was filled")
+}
+
+func TestATableThatARollbackHasEmptiedIsRefusedInItsNextLoad(t *testing.T) {
+	c := startForRankersWithHistory(t)
+	c.awaitReadyz(c.Hosts[0])
+	empty := c.awaitRestorePoint()
+	c.awaitCommand("import", c.checkpointOf(1, 100, 4))
+	c.awaitCommand("rollback", "--to", empty, "--force")
+	c.mustCommand("rollback", "--resume-writers")
+	c.expectTableState("items", freshetv1.Receipt_STATE_UNSPECIFIED)
+	c.beginFilling("trainer", 0, 1)
+	c.expectTableState("items", freshetv1.Receipt_STATE_FIRST_LOAD)
+}
+
+func TestTheEndOfALoadOfTheMostTablesFitsInARequest(t *testing.T) {
+	c := startForRankers(t)
+	record := &freshetv1.RecordLoadRequest{Trainer: true, Writer: "trainer", Tables: []string{"items"}, Details: map[string]*freshetv1.LoadedTable{}}
+	c.must(c.origin().RecordLoad(c.ctx, record))
+	for i := range catalog.MaxTables - 1 { // the origin passes over those that it lacks
+		name := fmt.Sprintf("%0*d", catalog.MaxTableName, i)
+		record.Tables, record.WithoutRows = append(record.Tables, name), append(record.WithoutRows, name)
+		record.Details[name] = &freshetv1.LoadedTable{Options: make([]byte, catalog.MaxOptions)}
+	}
+	record.Finished = true
+	c.must(c.origin().RecordLoad(c.ctx, record))
+	c.expectTableState("items", freshetv1.Receipt_STATE_WHOLE)
+}
+
+func TestReopenChecksATableThatIsRetiredAndStillServed(t *testing.T) {
+	c := startForRankers(t)
+	c.awaitReadyz(c.Hosts[0])
+	backups := c.backUpOrigin()
+	c.awaitCommand("import", c.checkpointOf(1, 100, 4))
+	c.awaitItemServedOnceKnown()
+	c.retire("items", true)
+	c.restoreAndOverride(backups)
+	c.checkCommandRefused("no rows of table items", "reopen")
 }

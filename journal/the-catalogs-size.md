@@ -15,7 +15,8 @@ A test builds the catalog with all of those at once, and begins a rollback and a
 | a frame | 2 MiB | All but the last 64 KiB go ahead in parts, while the frame and its rows are held back. The same goes for one that is handed back up. |
 | a log entry | 96 MiB | It goes whole. |
 | a poll of origin nodes | 96 MiB | The answer has the recorded catalog, the file's, and lost ones up to 44 MiB. It used to have all eight. |
-| `Describe`, `ListReceipts`, `RecordLoad` | 96 MiB in the Go and Python clients | They have only the present options, so under 7 MB. |
+| answers to `Describe` and `ListReceipts` | 96 MiB in the Go and Python clients | They have only the present options. |
+| a request, such as `RecordLoad` | 8 MiB, and it was 1 MiB | It takes under 7 MB. I had missed this one, until a load of 10,000 tables failed with "context canceled". |
 | a relay's file, and a group's image | none that it nears | They are written in pieces. |
 
 ## Options
@@ -29,6 +30,9 @@ A test builds the catalog with all of those at once, and begins a rollback and a
 | **Send the catalog's leading bytes ahead** | Chosen. The parts are slices of the one encoded catalog, so 500 hosts cost a relay no 500 copies. |
 
 ## Cost
+
+With 10,000 tables in one release, or in eight, the catalog took 4.4 MB. A trainer's two calls then took 5 to 10 s together, and a rollback 9 to 15 s, with six nodes on four overloaded cores.
+A third of the origin's time went into encoding the catalog, mostly to look for flipped bits, and a sixth into decoding it in each group. A node's groups now share one decoded catalog, which is checked once. That gain was not measured.
 
 Each load's beginning and end still send the whole catalog over every connection, and rows wait behind it. Between sites it is deflated against the one before, but that dictionary has only 32 KiB.
 Sending only what has changed would be the next step. No ping leaves among the parts.

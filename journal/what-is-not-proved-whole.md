@@ -7,7 +7,7 @@ The origin looked at a table's rows only if the catalog had nothing on it. But a
 
 ## The rule
 
-Only the end of a first load shows that a table has been filled. For any other table (`MayAwaitFirstLoad`), a beginning and `reopen` ask whether the origin has rows of it.
+Only the end of a first load shows that a table has been filled. For any other table, and for one that a later load may have emptied (`MayAwaitFirstLoad`), a beginning and `reopen` ask whether the origin has rows of it.
 
 ## Options
 
@@ -21,4 +21,4 @@ Only the end of a first load shows that a table has been filled. For any other t
 ## Cost
 
 A table that `release complete` found empty is now refused during its first load, as the manual promises of any empty table. Before, it was served in part.
-Each turn of beginnings on tables that were upgraded or filled by plain publishes takes one more poll of the origin nodes.
+Each turn of beginnings on tables that were upgraded or filled by plain publishes takes one more call to each origin node.

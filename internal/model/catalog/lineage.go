@@ -151,7 +151,7 @@ func (c *Catalog) absorb(lost *Catalog, shared, revision uint64, poll Poll) {
 	}
 	c.absorbModels(lost)
 	c.absorbReceipts(lost, shared, revision, poll)
-	c.absorbReleases(lost, poll)
+	c.absorbReleases(lost, shared, revision, poll)
 	if lost.AnyBound() > c.AnyBound() {
 		c.LongestBound = lost.AnyBound()
 	}

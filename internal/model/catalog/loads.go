@@ -282,7 +282,7 @@ const (
 type Ending struct {
 	Outcome Outcome
 	Options []byte
-	// FillsNothing is for an import that has no rows of the table. It gives no first receipt, since the table's first load is yet to come.
+	// FillsNothing is for an import that has no rows of the table, or a rollback that has left none. It gives no first receipt, since the table's first load is yet to come.
 	FillsNothing bool
 }
 
@@ -359,6 +359,10 @@ func (e Edit) hasRecorded(point Point) bool {
 // after returns a receipt with what a load says of the table's contents.
 func (r Receipt) after(load Load, ending Ending) Receipt {
 	r.Issued = r.Issued || ending.Outcome <= Replaced && !ending.FillsNothing
+	r.MayBeEmpty = ending.FillsNothing
+	if ending.FillsNothing && ending.Outcome == Unvouched { // it has gone back to before it was filled
+		r.Issued = false
+	}
 	if load.Kind == Rollback {
 		return r
 	}

@@ -7,17 +7,24 @@ func (r Release) completedSince(before Release) bool {
 }
 
 // absorbReleases is the part of absorb that keeps a restored origin from undoing a switch or a retirement.
-func (c *Catalog) absorbReleases(lost *Catalog, poll Poll) {
+func (c *Catalog) absorbReleases(lost *Catalog, shared, revision uint64, poll Poll) {
 	if !lost.HasReleases() {
 		return
 	}
+	base, _ := c.Release(BaseRelease) // it is implied until a release is created
 	c.Releases, c.Switches = copyOf(c.Releases), copyOf(c.Switches)
+	c.Releases[BaseRelease] = base
 	for name, theirs := range lost.Releases {
 		ours, recorded := c.Releases[name]
 		switch {
 		case c.hasNamesakeOf(lost, name):
 			continue
 		case !poll.RescueOver: // `freshet reopen` will hold the record against the rows
+		case theirs.State.Ended() && recorded && !ours.State.Ended() && (c.IsLive(name) || ours.Changed > shared):
+			// The origin has gone on with it, so it may have the only copy of acknowledged rows. The date shields it from other late regions too.
+			ours.Changed = revision
+			c.Releases[name] = ours
+			continue
 		case theirs.completedSince(ours) && ours.State == Complete:
 			continue
 		case theirs.completedSince(ours), theirs.State == Complete && ours.State == Loading:
@@ -31,8 +38,12 @@ func (c *Catalog) absorbReleases(lost *Catalog, poll Poll) {
 		}
 	}
 	for key, theirs := range lost.Switches {
+		// No choice of a lost release is one of its namesake.
 		if c.hasNamesakeOf(lost, theirs.Next) {
 			theirs.Next = ""
+		}
+		if c.hasNamesakeOf(lost, theirs.Live) || c.hasNamesakeOf(lost, theirs.Was) {
+			theirs = Switch{Next: theirs.Next, NextRevision: theirs.NextRevision}
 		}
 		if ours, recorded := c.Switches[key]; recorded {
 			theirs = c.mergeSwitches(ours, theirs)
@@ -66,7 +77,7 @@ func (c *Catalog) mergeSwitches(ours, theirs Switch) Switch {
 	return merged
 }
 
-// supersedes reports whether r is a later record of a release than the other. Nothing undoes a retirement.
+// supersedes reports whether r is a later record of a release than the other. A retirement is the last.
 func (r Release) supersedes(other Release) bool {
 	if r.State.Ended() || other.State.Ended() || r.Changed == other.Changed {
 		return r.State > other.State

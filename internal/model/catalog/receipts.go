@@ -56,6 +56,8 @@ type Receipt struct {
 	// Served says that hosts may answer from the table, and Issued that it is whole whenever it is not open.
 	Served bool `json:",omitzero"`
 	Issued bool `json:",omitzero"`
+	// MayBeEmpty says that the last load had no rows of the table, or left it none.
+	MayBeEmpty bool `json:",omitzero"`
 	// First is the point that a host must have reached before it answers. Last is the end of the last load.
 	// Needed is the last point without which the table must not be served at all: that of its first load, of a completion,
 	// of a load that a switch may have waited for, or of one that gave it other options. Each is zero if there is none.
@@ -153,11 +155,11 @@ func (c *Catalog) TableState(table row.Table) TableState {
 	return Plain
 }
 
-// MayAwaitFirstLoad reports whether hosts serve a table although no first load is known to have filled it. Only its rows can tell then.
-// A receipt does not: the upgrade, a completion and a rollback each give one to a table that may be empty.
+// MayAwaitFirstLoad reports whether hosts serve a table although no first load is known to have filled it, or a later load may have emptied it.
+// Only its rows can tell then. A receipt does not: the upgrade, a completion and a rollback each give one to a table that may be empty.
 func (c *Catalog) MayAwaitFirstLoad(table row.Table) bool {
 	receipt, recorded := c.Receipts.Tables[table]
-	return !recorded || receipt.Served && (receipt.First == 0 || !receipt.Issued)
+	return !recorded || receipt.Served && (receipt.First == 0 || !receipt.Issued || receipt.MayBeEmpty)
 }
 
 // Serving reports whether hosts may answer from a table, and the point that they must have reached first, if any.

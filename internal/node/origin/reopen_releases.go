@@ -68,9 +68,17 @@ func (o *origin) judgeReceipts(ctx context.Context, others *siblings, number int
 		if needed >= ledger.BySalvage && last >= ledger.BySalvage {
 			continue
 		}
-		settings, _ := file.RecordedTable(known, name) // one that is unknown is not retired
+		// A retired table takes no salvage, so it is served as the backup has it, provided that the backup has it filled.
+		if settings, _ := file.RecordedTable(known, name); settings.Retired && prove(known.ReceiptOf(table).First) >= ledger.BySalvage { // one that is unknown is not retired
+			held, err := tablesHeld()
+			if err != nil {
+				return nil, err
+			}
+			if held[table] || known.ReceiptOf(table).First != 0 || !known.ReceiptOf(table).Issued {
+				continue
+			}
+		}
 		switch {
-		case settings.Retired: // it takes no salvage
 		case needed >= ledger.BySalvage:
 			rescue.Broken = append(rescue.Broken, name)
 		case force, known.StateOfTable(name) == catalog.Loading, needed == ledger.PartlySalvaged && len(known.LiveIn(release)) == 0:
@@ -92,7 +100,7 @@ func (o *origin) judgeReceipts(ctx context.Context, others *siblings, number int
 func (o *origin) restsOnRows(known *catalog.Catalog, number int, table row.Table) bool {
 	l, receipt := o.ledgers[number], known.ReceiptOf(table)
 	hasLastLoad := receipt.Last != 0 && l.Prove(table, known.Point(receipt.Last)) == ledger.ByLog
-	return receipt.Issued && known.MayAwaitFirstLoad(table) && !hasLastLoad && !l.HasSalvageOf(table)
+	return receipt.Issued && !receipt.MayBeEmpty && known.MayAwaitFirstLoad(table) && !hasLastLoad && !l.HasSalvageOf(table)
 }
 
 // settleReceipts has group 0 record what judgeReceipts has found.

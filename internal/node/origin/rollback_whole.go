@@ -137,14 +137,18 @@ func (s *rollbackService) closeAfterRestoring(ctx context.Context, r ledger.Roll
 	if err != nil {
 		return err
 	}
+	held, err := s.origin.tablesHeld(ctx, s.others)
+	if err != nil {
+		return err
+	}
 	_, err = s.origin.releases.record(ctx, func(known *catalog.Catalog, edit catalog.Edit) error {
 		endings := map[string]catalog.Ending{}
 		for name, receipt := range receipts {
 			switch table := known.Tables[name]; {
 			case !r.GivenUp && receipt.State == freshetv1.Receipt_STATE_WHOLE && known.TableState(table) != catalog.Whole:
-				endings[name] = catalog.Ending{Outcome: catalog.Replaced}
+				endings[name] = catalog.Ending{Outcome: catalog.Replaced, FillsNothing: !held[table]}
 			case known.HasLoad(catalog.Rollback, table):
-				endings[name] = catalog.Ending{Outcome: catalog.Unvouched}
+				endings[name] = catalog.Ending{Outcome: catalog.Unvouched, FillsNothing: !held[table]}
 			}
 		}
 		edit.FinishLoad(catalog.Load{Kind: catalog.Rollback, Began: known.Revision}, endings, point)

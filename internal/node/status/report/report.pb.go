@@ -83,8 +83,10 @@ type CatalogRequest struct {
 	FileHash     uint64 `protobuf:"fixed64,2,opt,name=file_hash,json=fileHash,proto3" json:"file_hash,omitempty"`
 	// Listing them goes through every table of every partition.
 	WantsTablesHeld bool `protobuf:"varint,3,opt,name=wants_tables_held,json=wantsTablesHeld,proto3" json:"wants_tables_held,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Asks for nothing but `tables_held` and `complete_partitions`, of the groups that the node leads and has confirmed that it does.
+	WantsTablesLed bool `protobuf:"varint,4,opt,name=wants_tables_led,json=wantsTablesLed,proto3" json:"wants_tables_led,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CatalogRequest) Reset() {
@@ -134,6 +136,13 @@ func (x *CatalogRequest) GetFileHash() uint64 {
 func (x *CatalogRequest) GetWantsTablesHeld() bool {
 	if x != nil {
 		return x.WantsTablesHeld
+	}
+	return false
+}
+
+func (x *CatalogRequest) GetWantsTablesLed() bool {
+	if x != nil {
+		return x.WantsTablesLed
 	}
 	return false
 }
@@ -2770,11 +2779,12 @@ var File_report_proto protoreflect.FileDescriptor
 
 const file_report_proto_rawDesc = "" +
 	"\n" +
-	"\freport.proto\x12\x11freshet.report.v1\x1a\x15freshet/v1/bulk.proto\x1a\x19freshet/v1/operator.proto\x1a\x18freshet/v1/writers.proto\"~\n" +
+	"\freport.proto\x12\x11freshet.report.v1\x1a\x15freshet/v1/bulk.proto\x1a\x19freshet/v1/operator.proto\x1a\x18freshet/v1/writers.proto\"\xa8\x01\n" +
 	"\x0eCatalogRequest\x12#\n" +
 	"\rrecorded_hash\x18\x01 \x01(\x06R\frecordedHash\x12\x1b\n" +
 	"\tfile_hash\x18\x02 \x01(\x06R\bfileHash\x12*\n" +
-	"\x11wants_tables_held\x18\x03 \x01(\bR\x0fwantsTablesHeld\"\x88\x03\n" +
+	"\x11wants_tables_held\x18\x03 \x01(\bR\x0fwantsTablesHeld\x12(\n" +
+	"\x10wants_tables_led\x18\x04 \x01(\bR\x0ewantsTablesLed\"\x88\x03\n" +
 	"\x0fCatalogResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18( \x01(\tR\tclusterId\x12\x18\n" +
