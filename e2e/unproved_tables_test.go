@@ -13,7 +13,7 @@ func TestAnImportThatARollbackShutsOutOpensNoTable(t *testing.T) {
 	c.mustCommand("import", c.checkpointOf(1, 100, 4))
 	good := c.awaitRestorePoint()
 	c.mustCommand("import", c.checkpointOf(2, 100, 4))
-	c.awaitCommand("rollback", "--to", good)
+	c.mustCommand("rollback", "--to", good)
 	c.checkCommandRefused("--resume-writers", "import", c.checkpointOf(3, 100, 4))
 	c.checkCommandRefused("--resume-writers", "import", c.checkpointOf(1, 100, 4))
 	c.mustCommand("rollback", "--resume-writers")
@@ -36,10 +36,10 @@ func TestReopenRefusesABackupFromBeforeATableWithAReceiptHadRows(t *testing.T) {
 
 func TestATableThatARollbackHasEmptiedIsRefusedInItsNextLoad(t *testing.T) {
 	c := startForRankersWithHistory(t)
-	c.awaitReadyz(c.Hosts[0])
+	c.mustCommand("import", c.checkpointOf(1, 100, 4), "--table", "tower")
 	empty := c.awaitRestorePoint()
-	c.awaitCommand("import", c.checkpointOf(1, 100, 4))
-	c.awaitCommand("rollback", "--to", empty, "--force")
+	c.mustCommand("import", c.checkpointOf(1, 100, 4))
+	c.mustCommand("rollback", "--to", empty, "--force")
 	c.mustCommand("rollback", "--resume-writers")
 	c.expectTableState("items", freshetv1.Receipt_STATE_UNSPECIFIED)
 	c.beginFilling("trainer", 0, 1)

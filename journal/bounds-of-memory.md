@@ -27,7 +27,7 @@ The rows down to "removed relays" have changed. The others were read, and not te
 | runs of versions | 65,536, or 18 hours of a busy group | The same, by its term alone. |
 | salvages | 8 | An earlier one proves nothing, so `reopen` asks for it again. |
 | the versions that salvages took | 4,096 spans | Earlier rows count as perhaps salvaged, so the import leaves them in doubt. |
-| a table's training runs | 64 | A checkpoint of an earlier one is refused as another run's. |
+| the changes of a table's training run | 8 | At earlier times it counts as having had no run. |
 | writers | 16,384 that have published, and 65,536 that have not | A forgotten one is refused until it is opened again. |
 | a writer's publishes | 64 | The retry of an earlier one is refused. |
 | times at which versions followed no clock | 16 spans | Older ones are joined, so more times are refused for a rollback. |
