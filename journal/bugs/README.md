@@ -564,6 +564,10 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1263: [A removed region's relays took `egress` over its budget](1263-removed-region-passes-the-egress.md)
 - 1281: [Dense layers took hosts and relays far past their memory limit](1281-layers-pass-the-memory-limit.md)
 - 1292: [With uneven groups, ids were refused from 59% of the capacity](1292-uneven-groups-fill-early.md)
+- 1442: [After a restore, a returning region retired the live release](1442-late-region-retires-the-live-release.md)
+- 1443: [A forced rollback left an emptied table whole](1443-rollback-leaves-an-empty-table-whole.md)
+- 1444: [`reopen` passed a table with `retired: true` that the origin had lost](1444-reopen-passes-a-retired-table.md)
+- 1450: [After a restore, a returning region made live a release that nobody had promoted](1450-late-region-promotes-a-namesake.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
