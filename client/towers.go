@@ -1,10 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -26,6 +26,8 @@ type Towers struct {
 	follows bool
 	model   *parsedModel
 	loaded  map[string]Tower
+	// listed has the names of the release's tables. They are kept, since the release may be retired before the next refresh.
+	listed []string
 }
 
 // Tower is the weights of one dense table.
@@ -72,7 +74,7 @@ func (t *Towers) Refresh(ctx context.Context) (*Towers, error) {
 	}
 	// The old release comes first, since the new one may take all the time that there is.
 	old, oldErr := t.next(ctx, t.reader)
-	moved, err := t.next(ctx, live)
+	moved, err := cmp.Or(old, t).next(ctx, live)
 	if err == nil {
 		return moved, nil
 	}
@@ -89,7 +91,10 @@ func (t *Towers) next(ctx context.Context, reader *Reader) (*Towers, error) {
 			return nil, err
 		}
 	}
-	next := &Towers{reader: reader, follows: t.follows, model: t.model, loaded: map[string]Tower{}}
+	next := &Towers{reader: reader, follows: t.follows, model: t.model, loaded: map[string]Tower{}, listed: tableNamesIn(reader)}
+	if reader.release == t.reader.release && len(next.listed) == 0 {
+		next.listed = t.listed
+	}
 	for name := range t.model.towers {
 		var held Tower
 		if reader.release == t.reader.release {
@@ -101,7 +106,7 @@ func (t *Towers) next(ctx context.Context, reader *Reader) (*Towers, error) {
 		}
 	}
 	if reader.release != t.reader.release {
-		if err := next.checkGainedTables(t.reader.release); err != nil {
+		if err := next.checkGainedTables(t); err != nil {
 			return nil, err
 		}
 		if err := next.checkSizes(ctx, t.reader); err != nil {
@@ -113,24 +118,44 @@ func (t *Towers) next(ctx context.Context, reader *Reader) (*Towers, error) {
 
 // checkGainedTables refuses a release with a table that the previous one lacks and the model does not read.
 // That may be a new feature, whose rows the trainer adds to others, so that no shape shows it.
-func (t *Towers) checkGainedTables(previous string) error {
-	known := tableNamesIn(t.reader, previous)
-	gained := slices.DeleteFunc(tableNamesIn(t.reader, t.reader.release), func(name string) bool {
+// The configuration may list such a table for the previous release too, so it also compares what the towers were trained with.
+func (t *Towers) checkGainedTables(previous *Towers) error {
+	gained := slices.Concat(gainedSince(previous.listed, t.listed), gainedSince(previous.trainedWith(), t.trainedWith()))
+	gained = slices.DeleteFunc(gained, func(name string) bool {
 		_, isTower := t.model.towers[name]
 		_, isEmbedding := t.model.options[name]
-		return isTower || isEmbedding || slices.Contains(known, name)
+		return isTower || isEmbedding
 	})
-	if len(known) > 0 && len(gained) > 0 {
-		return fmt.Errorf("%w: release %s has the tables %q, which %s lacks and the model does not read: start a ranker that is built as its trainer is",
-			ErrMisfit, t.reader.release, gained, previous)
+	if len(gained) > 0 {
+		return fmt.Errorf("%w: release %s has the table %s, which %s lacks and the model does not read: start a ranker that is built as its trainer is",
+			ErrMisfit, t.reader.release, gained[0], previous.reader.release)
 	}
 	return nil
 }
 
-// tableNamesIn returns the names, without the release, of its tables that are not retired.
-func tableNamesIn(reader *Reader, release string) (names []string) {
+// gainedSince returns none if nothing is known of the earlier names.
+func gainedSince(earlier, later []string) []string {
+	return slices.DeleteFunc(slices.Clone(later), func(name string) bool { return len(earlier) == 0 || slices.Contains(earlier, name) })
+}
+
+// trainedWith returns the embeddings that the towers' records name.
+func (t *Towers) trainedWith() []string {
+	return slices.DeleteFunc(slices.Clone(t.listed), func(name string) bool { return !t.isRecorded(name) })
+}
+
+func (t *Towers) isRecorded(table string) bool {
+	for _, loaded := range t.loaded {
+		if loaded.record[table] != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// tableNamesIn returns the names, without the release, of the tables of a reader's release that are not retired.
+func tableNamesIn(reader *Reader) (names []string) {
 	for _, table := range reader.Tables() {
-		if name, _ := catalog.SplitName(table.Name); table.Release() == release && !table.Retired {
+		if name, _ := catalog.SplitName(table.Name); table.Release() == reader.release && !table.Retired {
 			names = append(names, name)
 		}
 	}
@@ -142,8 +167,7 @@ func tableNamesIn(reader *Reader, release string) (names []string) {
 func (t *Towers) checkSizes(ctx context.Context, previous *Reader) error {
 	for table, options := range t.model.options {
 		rows, _ := options["num_embeddings"].(float64)
-		isRecorded := func(loaded Tower) bool { return loaded.record[table] != nil }
-		if rows < 1 || slices.ContainsFunc(slices.Collect(maps.Values(t.loaded)), isRecorded) {
+		if rows < 1 || t.isRecorded(table) {
 			continue
 		}
 		end := []uint64{uint64(rows) - 1, uint64(rows)}

@@ -181,19 +181,40 @@ func TestARefreshTakesAShorterValidityThanTheTowersHad(t *testing.T) {
 func TestTowersStayWithTheirReleaseIfTheLiveOneHasATableThatTheModelDoesNotRead(t *testing.T) {
 	brands := Table{Name: "brands", Format: FP16, Dimension: 1}
 	brandsOfV2 := Table{Name: "brands@v2", Format: FP16, Dimension: 1}
-	for release, more := range map[string][]Table{"base": {brandsOfV2}, "v2": {brands, brandsOfV2}} {
+	for name, c := range map[string]struct {
+		tables []Table
+		moves  bool
+	}{
+		"only v2 has it":                {slices.Concat(towerTables, []Table{brandsOfV2}), false},
+		"base has been retired as well": {slices.Concat(towerTables[2:], []Table{brandsOfV2}), false},
+		"base has had it for some time": {slices.Concat(towerTables, []Table{brands, brandsOfV2}), true},
+	} {
 		towers, host := loadedTowers(t)
 		host.change(func() { host.itemsOfV2 = 10 })
 		view := *towers.reader.routes.Load()
-		view.tables = slices.Concat(towerTables, more)
+		view.tables = c.tables
 		view.releases = releases{confirmed: true, region: "here", all: []*freshetv1.Release{
 			{Name: "base", State: freshetv1.ReleaseState_RELEASE_STATE_COMPLETE},
 			{Name: "v2", State: freshetv1.ReleaseState_RELEASE_STATE_COMPLETE, LiveIn: []string{"here"}},
 		}}
 		towers.reader.routes.Store(&view)
 		next, err := towers.Refresh(t.Context())
-		if next.Reader().Release() != release || errors.Is(err, ErrMisfit) != (release == "base") {
-			t.Errorf("with the further tables %v, the towers are of %s, with the error %v", more, next.Reader().Release(), err)
+		if moved := next != nil && next.Reader().Release() == "v2"; moved != c.moves || errors.Is(err, ErrMisfit) == c.moves {
+			t.Errorf("%s: the towers have moved: %v, with the error %v", name, moved, err)
 		}
+	}
+}
+
+func TestATableThatBothReleasesListIsNewIfOnlyTheLaterTowerWasTrainedWithIt(t *testing.T) {
+	model, _ := towerModel.parse()
+	trainedWith := func(record tower.Record) *Towers {
+		return &Towers{reader: &Reader{}, model: model, listed: []string{"tower", "items", "brands"}, loaded: map[string]Tower{"tower": {record: record}}}
+	}
+	later := trainedWith(tower.Record{"items": {}, "brands": {}})
+	if err := later.checkGainedTables(trainedWith(tower.Record{"items": {}})); !errors.Is(err, ErrMisfit) {
+		t.Errorf("after a tower that was trained without it: got %v", err)
+	}
+	if err := errors.Join(later.checkGainedTables(later), later.checkGainedTables(trainedWith(nil))); err != nil {
+		t.Errorf("after a tower that was trained with it, or was imported: got %v", err)
 	}
 }

@@ -164,3 +164,13 @@ def test_what_calls_keep_in_a_listed_module_is_dropped(ranker_of):
     first = ranker(X)
     ranker.refresh()
     assert not torch.equal(ranker(2 * X), first)
+
+
+@pytest.mark.parametrize("hold", [lambda layer: {"click": layer}, lambda layer: [layer]], ids=["dict", "list"])
+def test_a_layer_in_a_plain_container_is_refused_unless_it_is_listed(ranker_of, hold):
+    model, head = nn.Sequential(nn.Linear(4, 4)), nn.Linear(4, 1)
+    model[0].heads = hold(head)
+    with pytest.raises(ValueError, match=r"no table carries the layers in \['0.heads'\]"):
+        ranker_of(model)
+    for listed in head, model[0].heads, model:
+        ranker_of(model, listed)

@@ -92,6 +92,40 @@ def test_a_ranker_and_its_copies_stay_if_the_release_is_of_another_model(reader,
     assert "stays with release base" in caplog.text
 
 
+class TestAnExtraTableThatNoListShows:
+    @pytest.fixture
+    def cluster(self):
+        """The manual says to list an empty table for one that only a release has."""
+        with Cluster([*TABLES, {"name": "brands", "format": "fp32", "dimension": 4}]) as cluster:
+            yield cluster
+
+    def test_a_ranker_stays_though_its_release_lists_the_table_too(self, reader, train):
+        old = train(Model())
+        ranker = ranker_of(reader, Model().reading(reader))
+        train(Model(brands=nn.Embedding(10, 4)), "v2")
+        ranker.refresh()
+        assert torch.equal(ranker(IDS), old(IDS))
+
+
+def test_a_ranker_does_not_move_to_an_extra_table_once_its_release_is_retired(cluster, reader, train, eventually):
+    train(Model())
+    ranker = ranker_of(reader, Model().reading(reader))
+    train(Model(brands=nn.Embedding(10, 4)), "v2", "--table", "brands=fp32:4")
+    subprocess.run(["freshet", "release", "retire", "base", "--force", "--config", cluster.config], check=True)
+    eventually(lambda: all(each.retired for each in reader._routes.tables.values() if each.release == "base"))
+    with contextlib.suppress(ValueError, freshet.FreshetError):
+        ranker.refresh()
+    assert ranker.release == "base"
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like a ranker that serves a part of its model on purpose")
+def test_a_ranker_of_the_old_build_is_refused_though_it_starts_after_the_switch(reader, train):
+    train(Model())
+    new = train(Model(brands=nn.Embedding(10, 4)), "v2", "--table", "brands=fp32:4")
+    with contextlib.suppress(ValueError):
+        assert torch.equal(ranker_of(reader, Model().reading(reader))(IDS), new(IDS))
+
+
 def test_stand_ins_move_with_the_tower_or_nothing_does(reader, train):
     old = train(Model())
     in_a_dict = ranker_of(reader, Model(holder=dict).reading(reader))
@@ -239,7 +273,7 @@ def test_a_pickle_that_names_no_release_is_served(reader, train):
     """Versions up to 172943cd saved none."""
     trained = train(Model())
     state = ranker_of(reader, Model().reading(reader)).__getstate__()
-    del state["_fitting_release"]
+    del state["_fitting"], state["_fixed"]
     loaded = Ranker.__new__(Ranker)
     loaded.__setstate__(state)
     assert torch.equal(loaded(IDS), trained(IDS))

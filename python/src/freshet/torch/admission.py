@@ -2,11 +2,12 @@
 
 import contextlib
 from collections.abc import Collection, Iterable
+from typing import Any
 
 import torch
 from torch import nn
 
-from freshet.torch.closures import attributes_leading_to, attributes_viewing
+from freshet.torch.closures import attributes_leading_to, attributes_viewing, data_of
 from freshet.torch.fixed import Fixed
 from freshet.torch.layout import Layout
 from freshet.torch.model_copies import copy_model
@@ -73,6 +74,19 @@ def check_tensors_travel(model: nn.Module, paths: Collection[str], fixed: Fixed)
             f"no table carries the buffers {buffers}, so they would be served untrained: put them in a tower, in "
             "the trainer too. If they are constants, list them or their modules in fixed"
         )
+    accounted = {id(each) for each in (*whole.state(), *fixed.listed)}
+    modules = [each for each in data_of([model], without=fixed.listed) if issubclass(type(each), nn.Module)]
+    hidden = [each for part in modules for each in _own_state(part) if id(each) not in accounted and each.numel()]
+    if holders := list(attributes_leading_to(hidden, model)) if hidden else []:
+        raise ValueError(
+            f"no table carries the layers in {holders}, so they would be served untrained: keep them in a tower, in an "
+            "nn.ModuleDict or nn.ModuleList, in the trainer too. If they have their final values, list them in fixed"
+        )
+
+
+def _own_state(module: Any) -> list[torch.Tensor]:
+    saved = [each for name, each in module._buffers.items() if name not in module._non_persistent_buffers_set]
+    return [each for each in (*module._parameters.values(), *saved) if each is not None]
 
 
 def tower_tensors(model: nn.Module, paths: Iterable[str]) -> set[torch.Tensor]:

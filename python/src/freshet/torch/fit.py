@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Collection, Iterator, Mapping
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import torch
@@ -55,10 +56,35 @@ def move_stand_ins(reader: Reader, modules: Collection[nn.Module]) -> None:
                 part.reader = part.reader.in_release(reader.release)
 
 
+@dataclass(frozen=True)
+class Tables:
+    """Those of one release, by their names without it. A Ranker keeps them, since that release may be retired."""
+
+    release: str
+    listed: frozenset[str] = frozenset()
+    #: The embeddings that a mirror is known to have trained. The configuration may list others that are empty.
+    trained: frozenset[str] = frozenset()
+
+    @classmethod
+    def of(cls, reader: Reader, towers: Mapping[str, record.Record]) -> "Tables":
+        listed = _tables_of(reader, reader.release)
+        with_options = (each for each in reader._routes.tables.values() if each.options)
+        trained = {short_name(each.name) for each in with_options if each.release == reader.release}
+        return cls(reader.release, frozenset(listed), frozenset(trained.union(*towers.values()) & listed))
+
+    def with_later_ones(self, reader: Reader) -> "Tables":
+        now = Tables.of(reader.in_release(self.release), {})
+        return Tables(self.release, self.listed | now.listed, self.trained | now.trained)
+
+    def gained_since(self, earlier: "Tables") -> frozenset[str]:
+        listed = self.listed - earlier.listed if earlier.listed else frozenset()
+        return listed | (self.trained - earlier.trained if earlier.trained else frozenset())
+
+
 def check_fit(
-    reader: Reader, modules: Collection[nn.Module], towers: Mapping[str, record.Record], previous: str | None
+    reader: Reader, modules: Collection[nn.Module], towers: Mapping[str, record.Record], previous: Tables | None
 ) -> None:
-    """The stand-ins have been moved. previous is the release that the model is known to fit, if any."""
+    """The stand-ins have been moved. previous is of the release that the model is known to fit, if any."""
     reads = {*_stand_in_reads(modules), *_exported_reads(modules)}
     own = {read for read in reads if _is_of_model(reader, read.release)}
     used = {read.table for read in own} | set(map(short_name, towers))
@@ -78,9 +104,14 @@ def check_fit(
                 f"table {read.table!r} is read in release {read.release}, of another model, and not in the Ranker's, "
                 f"{reader.release}: make the stand-in from the Ranker's reader, or name '{read.table}@{read.release}'"
             )
-    if previous not in (None, reader.release):
+    if previous and previous.release != reader.release:
+        if gained := Tables.of(reader, towers).gained_since(previous.with_later_ones(reader)) - used:
+            raise ValueError(
+                f"it has the tables {sorted(gained)}, which {previous.release} lacks and the model does not read: "
+                "start a ranker that is built as its trainer is"
+            )
         unrecorded = [read for read in own if not any(read.table in trained for trained in towers.values())]
-        _check_like(reader, reader.in_release(str(previous)), unrecorded, used)
+        _check_sizes(reader, reader.in_release(previous.release), unrecorded)
 
 
 def check_options(
@@ -108,14 +139,9 @@ def check_options(
     return for_lookups
 
 
-def _check_like(reader: Reader, previous: Reader, reads: Collection[Read], used: set[str]) -> None:
-    """Compares two releases by their tables, and by the rows of those whose sizes no mirror has recorded."""
+def _check_sizes(reader: Reader, previous: Reader, reads: Collection[Read]) -> None:
+    """Compares two releases by the rows of the tables whose sizes no mirror has recorded."""
     known = _tables_of(reader, previous.release)
-    if known and (gained := _tables_of(reader, reader.release) - known - used):
-        raise ValueError(
-            f"it has the tables {sorted(gained)}, which {previous.release} lacks and the model does not read: "
-            "start a ranker that is built as its trainer is"
-        )
     for table, rows in {(read.table, read.source.rows) for read in reads}:
         if rows and _end_of(reader, table, rows) != _ENDS_THERE:
             was = _end_of(previous, table, rows) if known else _ENDS_THERE

@@ -29,7 +29,7 @@ from freshet.rows import Lifetime
 from freshet.torch import calls
 from freshet.torch.admission import check_copies_stand_alone, check_no_cache, check_tensors_travel, tower_tensors
 from freshet.torch.exports import restore_ties
-from freshet.torch.fit import check_fit, check_options, exported_release, move_stand_ins
+from freshet.torch.fit import Tables, check_fit, check_options, exported_release, move_stand_ins
 from freshet.torch.fixed import Fixed
 from freshet.torch.freshness import Freshness
 from freshet.torch.model_copies import ModelCopy, Retired, copy_model, take_settings, wait_for_gpus
@@ -106,7 +106,7 @@ class Ranker(ConnectedModule):
         undo_eval(self._template.model)
         self._exported_release = exported_release(reader, self._template.modules)
         #: The last release that the model has served. A copy of the Ranker falls back on it.
-        self._fitting_release: str | None = None
+        self._fitting: Tables | None = None
         self._refresher = _Refresher()
         self._refresher.outside.trust(self._fixed.listed)
         self.refresh()
@@ -123,10 +123,11 @@ class Ranker(ConnectedModule):
         return state | {"_modules": state["_modules"] | {"model": unused}}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
-        if "_fixed" not in state:  # An earlier version has saved it, with only the names of the fixed buffers.
-            model = state["_modules"]["model"]
+        if "_fixed" not in state:  # An earlier version has saved it, with only the names of buffers and of a release.
+            model, release = state["_modules"]["model"], state.pop("_fitting_release", None)
+            state["_fitting"] = release and Tables(release)
             state["_fixed"] = Fixed(model, map(model.get_buffer, state.pop("_fixed_buffers", ())), ())
-        super().__setstate__({"_fitting_release": None} | state)  # type: ignore[no-untyped-call]
+        super().__setstate__(state)  # type: ignore[no-untyped-call]
         self._template = self._copy(self.model, self._written(self.model))
         self._refresher.outside.trust(self._fixed.listed)
 
@@ -251,7 +252,7 @@ class Ranker(ConnectedModule):
         """Loads the tables that have changed, and drops what calls have cached. If it raises, nothing has changed."""
         with self._refresher.lock:
             start, reader = time.monotonic(), self._wanted_reader()
-            serving = self._fitting_release
+            serving = self._fitting.release if self._fitting else None
             self._refresher.retired.free_unused()
             self._refresher.old_weights.forget_freed()
             try:
@@ -307,12 +308,14 @@ class Ranker(ConnectedModule):
         records = self._refresher.records | {name: tower.trained_with for name, tower in towers.items()}
         stand_ins = check_options(reader, template.modules, records.values())
         if moves:
-            check_fit(reader, template.modules, records, self._fitting_release)
+            check_fit(reader, template.modules, records, self._fitting)
             self._refresher.call = self._refresher.make_call()
         freshness = Freshness([*current.values(), *(tower.lifetime for tower in towers.values())])
         scope = calls.Scope(reader, self._refresher.old_weights, stand_ins, Check(), freshness)
         self._serve(template, scope, self.versions | {name: tower.version for name, tower in towers.items()})
         self._refresher.records = records
+        if moves:
+            self._fitting = Tables.of(reader, records)
         return {}
 
     def _copy(self, model: nn.Module, own: Collection[torch.Tensor]) -> ModelCopy:
@@ -360,7 +363,7 @@ class Ranker(ConnectedModule):
             refresher.serving = fresh, scope
         self._guard(self._template)
         self._template, self.model, refresher.versions = template, fresh.model, versions
-        self._fitting_release = refresher.release = scope.reader.release
+        refresher.release = scope.reader.release
 
     def _written(self, model: nn.Module) -> set[torch.Tensor]:
         """The tensors that a call, or a change of mode, may write to."""
