@@ -8,6 +8,6 @@
 
 **Fix.** It also refuses a release with a table that the previous one lacks and the model does not list.
 
-**What is left.** A ranker of the old build that is *started* after the switch has no previous release, in either language. It cannot be told from one that serves a part of the model on purpose.
+**What is left.** See [1429](1429-ranker-serves-an-extra-table.md).
 
 **Test.** `TestTowersStayWithTheirReleaseIfTheLiveOneHasATableThatTheModelDoesNotRead` moved before the fix.
