@@ -14,9 +14,17 @@ import (
 // expectOriginRows counts a table's rows by an export.
 func (c cluster) expectOriginRows(table string, want int) {
 	c.t.Helper()
-	export := c.t.TempDir()
-	c.mustCommand("export", export, "--table", table)
-	if got := c.salvageLossRows(export, table); got != want {
+	origin, got := c.origin(), 0
+	for p := range origin.Partitions() {
+		for request := (&freshetv1.ListRequest{Table: table, Partition: uint32(p)}); request != nil; {
+			page, err := origin.List(c.ctx, request)
+			c.must(err)
+			if got, request.From = got+len(page.Ids), page.Next; page.Next == 0 {
+				request = nil
+			}
+		}
+	}
+	if got != want {
 		c.t.Fatalf("the origin has %d rows of %s, and should have %d", got, table, want)
 	}
 }

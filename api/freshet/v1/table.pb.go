@@ -248,7 +248,9 @@ type Completion struct {
 	// Each group's version when the release was completed. A model's first release has none.
 	Versions []uint64 `protobuf:"fixed64,4,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	// A rescue is unfinished, so the origin may lack rows even if the release is complete.
-	Unproved      bool `protobuf:"varint,5,opt,name=unproved,proto3" json:"unproved,omitempty"`
+	Unproved bool `protobuf:"varint,5,opt,name=unproved,proto3" json:"unproved,omitempty"`
+	// No region has switched to the release since this Unix second.
+	Switched      uint64 `protobuf:"varint,9,opt,name=switched,proto3" json:"switched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +318,13 @@ func (x *Completion) GetUnproved() bool {
 		return x.Unproved
 	}
 	return false
+}
+
+func (x *Completion) GetSwitched() uint64 {
+	if x != nil {
+		return x.Switched
+	}
+	return 0
 }
 
 type ListRequest struct {
@@ -1709,14 +1718,15 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x12.freshet.v1.GuardsR\x05value:\x028\x01\">\n" +
 	"\x06Guards\x12\x19\n" +
 	"\bmax_norm\x18\x01 \x01(\x01R\amaxNorm\x12\x19\n" +
-	"\bmax_move\x18\x02 \x01(\x01R\amaxMove\"\xa2\x01\n" +
+	"\bmax_move\x18\x02 \x01(\x01R\amaxMove\"\xbe\x01\n" +
 	"\n" +
 	"Completion\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x14\n" +
 	"\x05model\x18\x02 \x01(\tR\x05model\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12\x1a\n" +
 	"\bversions\x18\x04 \x03(\x06R\bversions\x12\x1a\n" +
-	"\bunproved\x18\x05 \x01(\bR\bunprovedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x9b\x01\n" +
+	"\bunproved\x18\x05 \x01(\bR\bunproved\x12\x1a\n" +
+	"\bswitched\x18\t \x01(\x04R\bswitchedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x9b\x01\n" +
 	"\vListRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +

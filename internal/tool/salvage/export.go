@@ -16,6 +16,9 @@ import (
 	"github.com/larkfeed/freshet/internal/tool/snapshot"
 )
 
+// Export returns the one among the folders, or nil.
+func (f *Folders) Export() *snapshot.Exported { return f.export }
+
 // checkExport refuses one whose versions may not be comparable with the copies'. One that followed an override
 // would outrank all that the override lost. One of a restored origin lacks rows that were never deleted.
 func (f *Folders) checkExport() error {
@@ -63,7 +66,7 @@ func isOneHistory(export, held history.Position) bool {
 }
 
 // mergeExport leaves in a partition the newer state of each row of one table, and notes as of when the export had each key.
-func (f *Folders) mergeExport(into *mergedPartition, at listing, id row.Table) error {
+func (f *Folders) mergeExport(into *openListing, at listing, id row.Table) error {
 	tables := f.Tables()
 	table := tables[slices.IndexFunc(tables, func(t client.Table) bool { return t.Name == at.table })]
 	for _, piece := range f.export.Pieces(int(at.partition)) {
@@ -75,7 +78,7 @@ func (f *Folders) mergeExport(into *mergedPartition, at listing, id row.Table) e
 			return err
 		}
 		for _, part := range parts {
-			into.outlived = append(into.outlived, mergePiece(into.Copy(at.copyID()).Partition.Rows, id, part.Piece, part.Rows)...)
+			into.outlived[id] = append(into.outlived[id], mergePiece(into.Copy(at.copyID()).Partition.Rows, id, part.Piece, part.Rows)...)
 			into.exported = append(into.exported, snapshot.Span{From: part.From, First: part.First, Last: part.Last})
 		}
 	}

@@ -8,14 +8,26 @@ import (
 	"github.com/larkfeed/freshet/internal/tool/snapshot"
 )
 
-// merge leaves in into the newer state of each row of one table. Both sets must have followed one history.
+// merge leaves in into the newer state of each row. Both sets must have followed one history. It adds to outlived, by table, what mergeTable returns.
+func merge(into, from *rowset.Set, outlived map[row.Table][]uint64) {
+	into.RaiseCeiling(from.Ceiling())
+	for _, table := range from.Tables() {
+		into.Table(table.ID())
+	}
+	for _, table := range into.Tables() {
+		outlived[table.ID()] = append(outlived[table.ID()], mergeTable(into, from, table.ID())...)
+	}
+	into.Advance(max(into.Frontier, from.Frontier))
+	into.RaiseHorizon(from.Horizon)
+}
+
+// mergeTable is merge for one table. The sets' horizons must be as they were before any table was merged.
 //
 // A frontier cannot choose between two copies: on a full link it stands still while rows arrive. And a
 // row that one copy lacks may have been deleted, if that copy has dropped the tombstones up to the row's version.
 // It returns the ids of the rows that it has left out for that reason.
-func merge(into, from *rowset.Set, id row.Table) (outlived []uint64) {
+func mergeTable(into, from *rowset.Set, id row.Table) (outlived []uint64) {
 	ours, theirs := into.Table(id), from.Table(id)
-	into.RaiseCeiling(from.Ceiling())
 	for slot := range ours.Scan(row.Range{}.Keys()) {
 		r := into.Read(ours, slot)
 		if into.Damaged() {
@@ -32,8 +44,6 @@ func merge(into, from *rowset.Set, id row.Table) (outlived []uint64) {
 			outlived = append(outlived, id.ID(r.Key))
 		}
 	}
-	into.Advance(max(into.Frontier, from.Frontier))
-	into.RaiseHorizon(from.Horizon)
 	ours.SetDropped(max(ours.Dropped, theirs.Dropped))
 	return outlived
 }

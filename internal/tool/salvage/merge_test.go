@@ -51,7 +51,7 @@ func TestMergedCopiesHaveTheNewestStateThatAnyKnows(t *testing.T) {
 		merged := copyOf(random, changes, newest)
 		for range 2 {
 			other := copyOf(random, changes, newest)
-			merge(merged, other, table)
+			merge(merged, other, map[row.Table][]uint64{})
 			other.Close()
 		}
 		got, want := map[row.Key]string{}, map[row.Key]string{}

@@ -15,7 +15,6 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/history"
@@ -63,8 +62,10 @@ type Folders struct {
 	copies map[partition.CopyID][]held
 
 	mu sync.Mutex
-	// open holds a partition in memory while one of its tables is being listed.
-	open map[listing]*mergedPartition
+	// loaded has the partitions that are in memory, the one that was last asked for at the end. See loaded.go.
+	loaded []*mergedPartition
+	// open has the listings that have begun, and have yet to end.
+	open map[listing]*openListing
 	// deletes holds those of a listing that has ended, until they are taken.
 	deletes map[listing]snapshot.Deletes
 }
@@ -96,14 +97,6 @@ func (h held) comparable(other held) bool {
 	return !h.mixed && !other.mixed && !h.from.Guessed() && !other.from.Guessed() && (ours == theirs || ours == history.Term{} || theirs == history.Term{})
 }
 
-// mergedPartition is a node that holds one partition, and the ids that the merging of its copies has left out.
-type mergedPartition struct {
-	*exporter.Node
-	outlived []uint64
-	// exported says as of when the export that was merged into it had each key.
-	exported []snapshot.Span
-}
-
 type listing struct {
 	table     string
 	partition partition.ID
@@ -117,7 +110,7 @@ func open(cluster *config.Config, folders []disk.FS, log *slog.Logger, releases 
 	f := &Folders{
 		cluster: cluster, log: log, releaseTables: releaseTableNames(cluster, releases),
 		foundIn: map[row.Table]partition.Model{}, recorded: map[string]row.Table{}, releaseModels: map[string]partition.Model{}, retired: map[string]bool{},
-		copies: map[partition.CopyID][]held{}, open: map[listing]*mergedPartition{}, deletes: map[listing]snapshot.Deletes{},
+		copies: map[partition.CopyID][]held{}, open: map[listing]*openListing{}, deletes: map[listing]snapshot.Deletes{},
 	}
 	var origins []disk.FS
 	for _, folder := range folders {
@@ -251,8 +244,8 @@ func (f *Folders) consider(folder disk.FS, p partition.CopyID) error {
 
 // Close unlocks the folders.
 func (f *Folders) Close() (err error) {
-	for _, node := range f.open {
-		node.Close()
+	for _, merged := range f.loaded {
+		merged.close()
 	}
 	for _, lock := range f.locks {
 		err = errors.Join(err, lock.Close())
@@ -340,10 +333,13 @@ func (f *Folders) List(ctx context.Context, request *freshetv1.ListRequest) (*fr
 		empty.Checksum = new(answer.Sum).OfList(request, empty)
 		return empty, nil
 	}
-	node, err := f.take(at, id)
+	open, err := f.take(at, id)
 	if err != nil {
 		return nil, err
 	}
+	node := open.mergedPartition
+	node.using.Lock()
+	defer node.using.Unlock()
 	limit := 1
 	if !id.Dense() {
 		limit = max(1, pageBytes/id.Width())
@@ -361,20 +357,18 @@ func (f *Folders) List(ctx context.Context, request *freshetv1.ListRequest) (*fr
 	page.Checksum = sum.OfList(request, page)
 	var deletes snapshot.Deletes
 	if next == 0 {
-		deletes = deletesOf(node.Copy(at.copyID()).Partition.Rows, id, node.outlived)
-		deletes.Forgotten, deletes.Exported = max(deletes.Forgotten, f.exportedUpTo(at)), node.exported
+		deletes = deletesOf(node.Copy(at.copyID()).Partition.Rows, id, node.outlived[id])
+		deletes.Forgotten, deletes.Exported = max(deletes.Forgotten, f.exportedUpTo(at)), open.exported
 	}
 	if node.Copy(at.copyID()).Damaged() {
-		node.Close()
 		return nil, errDamaged
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if next == 0 {
-		node.Close()
+		node.listings--
+		delete(f.open, at)
 		f.deletes[at] = deletes
-	} else {
-		f.open[at] = node
 	}
 	return page, nil
 }
@@ -386,51 +380,4 @@ func (f *Folders) takeDeletes(name string, p int) snapshot.Deletes {
 	at := listing{name, partition.ID(p), f.modelOf(table)}
 	defer delete(f.deletes, at)
 	return f.deletes[at]
-}
-
-// take returns the partition as the listing's last page left it, or else loads it.
-func (f *Folders) take(at listing, table row.Table) (*mergedPartition, error) {
-	f.mu.Lock()
-	node := f.open[at]
-	delete(f.open, at)
-	f.mu.Unlock()
-	if node != nil {
-		return node, nil
-	}
-	node, err := f.loadMerged(at.copyID(), table)
-	if err == nil && f.export != nil {
-		if err = f.mergeExport(node, at, table); err != nil {
-			node.Close()
-		}
-	}
-	return node, err
-}
-
-// loadMerged returns a node that holds a partition, with the newest state that any folder has of each row of one table.
-func (f *Folders) loadMerged(copyID partition.CopyID, table row.Table) (*mergedPartition, error) {
-	if len(f.copies[copyID]) == 0 {
-		empty := f.newNode()
-		empty.Hold(0, copyID)
-		return &mergedPartition{Node: empty}, nil
-	}
-	first, err := f.reload(f.copies[copyID][0], copyID)
-	if err != nil {
-		return nil, err
-	}
-	merged := &mergedPartition{Node: first}
-	for _, other := range f.copies[copyID][1:] {
-		node, err := f.reload(other, copyID)
-		if err == nil {
-			merged.outlived = append(merged.outlived, merge(merged.Copy(copyID).Partition.Rows, node.Copy(copyID).Partition.Rows, table)...)
-			if node.Copy(copyID).Damaged() {
-				err = errDamaged
-			}
-			node.Close()
-		}
-		if err != nil {
-			merged.Close()
-			return nil, fmt.Errorf("%s: %w", other.folder, err)
-		}
-	}
-	return merged, nil
 }

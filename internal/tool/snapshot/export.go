@@ -60,6 +60,9 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 	if err := e.readReceipts(ctx); err != nil {
 		return nil, err
 	}
+	if tables, err = e.withoutEnded(tables); err != nil {
+		return nil, err
+	}
 	live, err := e.liveReleases(ctx)
 	if err != nil {
 		return nil, err
@@ -89,6 +92,9 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 	if err := e.exportUnderOneReceipt(ctx, tables, pieces); err != nil {
 		return nil, err
 	}
+	if tables, err = e.removeEnded(ctx, tables, live); err != nil {
+		return nil, err
+	}
 	manifest := &Manifest{Layout: e.Salvage.layout(), Cluster: e.cluster(), Partitions: partitions, AllTables: all, Live: live, Salvage: e.Salvage}
 	if e.Salvage != nil {
 		manifest.Salvage.HasOutlived = e.Salvage.HasDeletes
@@ -114,7 +120,11 @@ func (e Export) exportTables(ctx context.Context, tables []client.Table, pieces 
 	e.Progress.begin("exporting")
 	var mu sync.Mutex
 	partitions := e.Origin.Partitions()
-	return eachSlice(ctx, tables, partitions, func(ctx context.Context, s slice) error {
+	order := byTable(tables, partitions)
+	if e.Salvage != nil {
+		order = byPartitions(tables, partitions)
+	}
+	return eachOf(ctx, order, func(ctx context.Context, s slice) error {
 		made, err := e.exportSlice(ctx, s, earlier, 1/float64(len(tables)*partitions))
 		if err == nil && e.Salvage != nil && e.Salvage.HasDeletes {
 			err = e.writeDeletes(s)

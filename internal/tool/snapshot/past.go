@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/answer"
@@ -26,6 +28,8 @@ const (
 	bucketBits = 8
 	// pastPageBytes limits a page where many rows have been deleted since.
 	pastPageBytes = 4 << 20
+	// followHistoryEvery is well within the shortest history.
+	followHistoryEvery = 5 * time.Second
 )
 
 // Past is a Source of the rows as they were at a restore point, while trainers go on.
@@ -37,7 +41,12 @@ type Past struct {
 	// TrustOneCopy is that of a ReadHistoryRequest.
 	TrustOneCopy bool
 	// life ends the reading of history. The first of a group may take longer than one call of List is given.
-	life  context.Context
+	life context.Context
+	end  context.CancelFunc
+	// following runs from the first List on; see follow.
+	began     sync.Once
+	following sync.WaitGroup
+
 	at    time.Time
 	shape partition.Shape
 	// chosen has the tables that may be listed, and tables their ids by name.
@@ -73,19 +82,24 @@ type replacedRow struct {
 }
 
 // NewPast returns some tables, or all, as of a time that PlanRollback has given. Close it after use.
-// It passes over those of retired releases, unless the operator has asked for them by name.
+// It passes over those of retired releases, and refuses them if the operator has asked for them by name.
 func NewPast(ctx context.Context, origin *client.Origin, at time.Time, names []string, askedByName bool) (*Past, error) {
-	tables, err := Export{Origin: origin, Tables: names}.chooseTables(ctx)
+	present := Export{Origin: origin, Tables: names}
+	tables, err := present.chooseTables(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if !askedByName {
-		if tables, err = withoutRetiredReleases(ctx, origin, tables); err != nil {
-			return nil, err
-		}
+		present.Tables = nil
+	}
+	if err := present.readReceipts(ctx); err != nil {
+		return nil, err
+	}
+	if tables, err = present.withoutEnded(tables); err != nil {
+		return nil, err
 	}
 	shape := partition.Shape{Partitions: origin.Partitions(), Groups: origin.Groups()}
-	p := &Past{Origin: origin, life: ctx, at: at, shape: shape, chosen: tables, tables: map[string]row.Table{}, groups: make([]groupPast, shape.Groups)}
+	p := &Past{Origin: origin, at: at, shape: shape, chosen: tables, tables: map[string]row.Table{}, groups: make([]groupPast, shape.Groups)}
 	for _, table := range tables {
 		p.tables[table.Name] = row.NewTable(table.Name, row.Format(table.Format), table.Dimension)
 	}
@@ -96,31 +110,51 @@ func NewPast(ctx context.Context, origin *client.Origin, at time.Time, names []s
 	if err != nil {
 		return nil, err
 	}
+	p.life, p.end = context.WithCancel(ctx)
 	return p, os.Remove(p.values.Name())
-}
-
-// withoutRetiredReleases is needed for a model's first release, whose tables stay in the configuration. No history reaches past their drop.
-func withoutRetiredReleases(ctx context.Context, origin *client.Origin, tables []client.Table) ([]client.Table, error) {
-	present := Export{Origin: origin}
-	err := present.readReceipts(ctx)
-	return slices.DeleteFunc(tables, func(table client.Table) bool {
-		return !slices.ContainsFunc(present.completions, func(c *freshetv1.Completion) bool { return c.Release == table.Release() })
-	}), err
 }
 
 // ConfirmedTables is part of Source.
 func (p *Past) ConfirmedTables(context.Context) ([]client.Table, error) { return p.chosen, nil }
 
 // Close frees the temporary file, and leaves the origin open.
-func (p *Past) Close() error { return p.values.Close() }
+func (p *Past) Close() error {
+	p.end()
+	p.following.Wait()
+	return p.values.Close()
+}
+
+// follow keeps reading every group's history, since an export may take longer than the origin keeps that.
+func (p *Past) follow() {
+	p.catchUp()
+	p.following.Go(func() {
+		for range clock.Ticks(p.life, followHistoryEvery) {
+			p.catchUp()
+		}
+	})
+}
+
+// catchUp passes over any failure. List meets it again, if it needs that group.
+func (p *Past) catchUp() {
+	_ = eachSlice(p.life, p.chosen[:1], p.shape.Groups, func(ctx context.Context, s slice) error { // partition n is of group n
+		lastKey := &freshetv1.ListRequest{Table: s.table.Name, Partition: uint32(s.partition), From: math.MaxUint64, WithoutValues: true}
+		if page, err := callWithTimeout(ctx, p.Origin.List, lastKey); err == nil {
+			p.groups[s.partition].mu.Lock()
+			defer p.groups[s.partition].mu.Unlock()
+			_ = p.readHistory(s.partition, page.AsOf)
+		}
+		return nil
+	})
+}
 
 // List is part of Source.
-func (p *Past) List(ctx context.Context, request *freshetv1.ListRequest) (*freshetv1.ListResponse, error) {
+func (p *Past) List(_ context.Context, request *freshetv1.ListRequest) (*freshetv1.ListResponse, error) {
 	table, known := p.tables[request.Table]
 	if !known || request.WithoutValues {
 		return nil, fmt.Errorf("table %s was added meanwhile: run the same command again", request.Table)
 	}
-	present, err := p.Origin.List(ctx, request)
+	p.began.Do(p.follow)
+	present, err := callWithTimeout(p.life, p.Origin.List, request)
 	if err != nil {
 		return nil, err
 	}

@@ -15,11 +15,7 @@ import (
 // intoRelease returns the tables that an import may write. For an import into a release,
 // it also has the tables' short names stand for that release's, in the files and in the flags.
 func (m *Import) intoRelease(ctx context.Context) ([]client.Table, error) {
-	for _, release := range m.Origin.Releases() {
-		if catalog.ReleaseState(release.State).Ended() {
-			m.endedReleases = append(m.endedReleases, release.Name)
-		}
-	}
+	m.endedReleases = endedReleases(m.Origin)
 	m.useFullNames(cmp.Or(m.Release, catalog.BaseRelease))
 	if m.Release == "" {
 		return m.Origin.Tables(), nil

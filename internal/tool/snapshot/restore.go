@@ -23,6 +23,7 @@ import (
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 const (
@@ -36,13 +37,17 @@ type releaseSource interface {
 	ConfirmedReleases(context.Context) ([]*freshetv1.Release, error)
 }
 
-// liveReleases returns what a manifest records. It is empty for a cluster that has no releases.
+// liveReleases returns what a manifest records. It is empty for a cluster that has no releases, and if the live ones are not known for certain.
 func (e Export) liveReleases(ctx context.Context) (map[string][]string, error) {
 	if folders, isSalvage := e.Origin.(salvagedSource); isSalvage {
-		return liveIn(folders.Catalog()), nil
+		live := liveIn(folders.Catalog())
+		if e.Salvage != nil && folders.Export().mayKnowLaterSwitch(e.Salvage, live) {
+			return nil, nil
+		}
+		return live, nil
 	}
 	origin, knows := e.Origin.(releaseSource)
-	if !knows {
+	if !knows || e.hasSwitchedSinceItsTime() {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -55,6 +60,18 @@ func (e Export) liveReleases(ctx context.Context) (map[string][]string, error) {
 		}
 	}
 	return live, err
+}
+
+// mayKnowLaterSwitch reports whether an export has another release as live than a salvage's folders, and is newer than some of their rows.
+func (e *Exported) mayKnowLaterSwitch(salvage *Salvage, live map[string][]string) bool {
+	if e == nil {
+		return false
+	}
+	isNewer := func(piece Piece) bool {
+		return row.Version(piece.Last) > salvage.partitionOf(slice{client.Table{Name: piece.Table}, piece.partition}).Frontier()
+	}
+	isOther := func(release string) bool { return live[release] == nil }
+	return slices.ContainsFunc(slices.Collect(maps.Keys(e.manifest.Live)), isOther) && slices.ContainsFunc(e.manifest.Pieces, isNewer)
 }
 
 func liveIn(known *catalog.Catalog) map[string][]string {
@@ -143,10 +160,18 @@ func (r restoration) plan() (map[string][]string, error) {
 
 // candidatesBeside lists the releases of one model that the export has as live. If it does not say, any with rows may have been.
 func (r restoration) candidatesBeside(served *freshetv1.Release) []*freshetv1.Release {
-	return slices.DeleteFunc(slices.Clone(r.releases), func(other *freshetv1.Release) bool {
-		wasLive := r.manifest.Live[other.Name] != nil || len(r.manifest.Live) == 0 && len(r.piecesOf(other.Name)) > 0
-		return other.Model != served.Model || !wasLive
-	})
+	ofModel := slices.DeleteFunc(slices.Clone(r.releases), func(other *freshetv1.Release) bool { return other.Model != served.Model })
+	// An export by 4783cbfe may name one that it has nothing of: one that was created after its time, or was retired while it ran.
+	isNamed := func(release *freshetv1.Release) bool {
+		isRead := func(piece Piece) bool {
+			return catalog.ReleaseOf(piece.Table) == release.Name && (piece.Rows > 0 || piece.Release != "")
+		}
+		return r.manifest.Live[release.Name] != nil && (r.manifest.AllTables != nil || r.manifest.Salvage != nil || slices.ContainsFunc(r.manifest.Pieces, isRead))
+	}
+	if slices.ContainsFunc(ofModel, isNamed) {
+		return slices.DeleteFunc(ofModel, func(other *freshetv1.Release) bool { return r.manifest.Live[other.Name] == nil })
+	}
+	return slices.DeleteFunc(ofModel, func(other *freshetv1.Release) bool { return len(r.piecesOf(other.Name)) == 0 })
 }
 
 // choose returns what the old cluster served in a region of that name, or else in all.

@@ -34,6 +34,7 @@ func TestWhichSwitchesFollowAnImportIntoAnotherCluster(t *testing.T) {
 		"the live release is left out":         {live: v2Was, exported: "v2 v3", leftOut: "v2", want: "map[]"},
 		"the export began before it was whole": {live: v2Was, exported: "v2", state: wasLoading, want: "do not show that they have all"},
 		"an old export of one release":         {exported: "v2", want: "map[v2:[asia europe]]"},
+		"it names a release that it lacks":     {live: live{"v3": {"old"}}, exported: "v2", want: "map[v2:[asia europe]]"},
 		"an old export of two":                 {exported: "v2 v3", want: "does not say which"},
 		"an old export with base":              {exported: "base v2", baseHasRows: true, want: "map[]"},
 	} {

@@ -6,8 +6,11 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +24,8 @@ import (
 const (
 	// workers is how many files, or slices of a table, are in memory at a time.
 	workers = 6
+	// PartitionsAtOnce is among how many partitions a salvage's listings go back and forth.
+	PartitionsAtOnce = workers
 	// chunksInFlight keeps the origin busy with some of an import's chunks while others are read and compared.
 	chunksInFlight = 12
 	// callTimeout is how long one call may wait for a leader.
@@ -104,12 +109,48 @@ type slice struct {
 // eachSlice visits them side by side, and stops at the first error. Neighbouring
 // partitions belong to different groups, so the work spreads over the leaders.
 func eachSlice(ctx context.Context, tables []client.Table, partitions int, visit func(context.Context, slice) error) error {
+	return eachOf(ctx, byTable(tables, partitions), visit)
+}
+
+func byTable(tables []client.Table, partitions int) iter.Seq[slice] {
+	return slicesOf(tables, 0, partitions)
+}
+
+func slicesOf(tables []client.Table, first, end int) iter.Seq[slice] {
+	return func(yield func(slice) bool) {
+		for _, table := range tables {
+			for p := first; p < end; p++ {
+				if !yield(slice{table, p}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// byPartitions goes through all the tables of a few partitions before the next few, since a salvage must load a partition whole.
+// Each model has partitions of its own, so a release's tables stay together.
+func byPartitions(tables []client.Table, partitions int) iter.Seq[slice] {
+	tables = slices.SortedStableFunc(slices.Values(tables), func(a, b client.Table) int { return cmp.Compare(a.Release(), b.Release()) })
+	return func(yield func(slice) bool) {
+		for first := 0; first < partitions; first += PartitionsAtOnce {
+			for s := range slicesOf(tables, first, min(first+PartitionsAtOnce, partitions)) {
+				if !yield(s) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func eachOf(ctx context.Context, all iter.Seq[slice], visit func(context.Context, slice) error) error {
 	tasks, running := errgroup.WithContext(ctx)
 	tasks.SetLimit(workers)
-	for _, table := range tables {
-		for p := 0; p < partitions && running.Err() == nil; p++ {
-			tasks.Go(func() error { return visit(running, slice{table, p}) })
+	for s := range all {
+		if running.Err() != nil {
+			break
 		}
+		tasks.Go(func() error { return visit(running, s) })
 	}
 	if err := tasks.Wait(); err != nil {
 		return err

@@ -7,6 +7,7 @@ package snapshot
 // The upgrade to 4783cbfe gave receipts to tables that had yet to be filled. So an empty table's counts only if the operator had completed it.
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"fmt"
@@ -71,7 +72,7 @@ func (e Export) exportUnderOneReceipt(ctx context.Context, tables []client.Table
 		}
 		tables = slices.DeleteFunc(slices.Clone(tables), func(table client.Table) bool {
 			piece := pieces[slice{table, 0}][0]
-			return piece.Release == wasUnfinished || piece.Release == wasImporting || !e.isOfAnotherReceipt(piece)
+			return e.hasEnded(table) || piece.Release == wasUnfinished || piece.Release == wasImporting || !e.isOfAnotherReceipt(piece)
 		})
 		if len(tables) == 0 {
 			return nil
@@ -91,6 +92,7 @@ func (e Export) describeWholeness(piece *Piece, s slice) {
 		piece.Release = salvagedState(folders.Catalog(), s, e.Salvage.partitionOf(s).Position.History, row.Version(piece.First))
 		table, _ := folders.Catalog().Table(s.table.Name)
 		piece.Options = folders.Catalog().ReceiptOf(table).Options
+		folders.Export().amend(piece, s, e.Salvage.partitionOf(s).Frontier())
 		return
 	}
 	receipt := e.receipts[s.table.Name]
@@ -121,7 +123,28 @@ func (e Export) describeWholeness(piece *Piece, s slice) {
 }
 
 // salvagedSource is a Source that has data folders behind it.
-type salvagedSource interface{ Catalog() *catalog.Catalog }
+type salvagedSource interface {
+	Catalog() *catalog.Catalog
+	// Export is nil unless one is among the folders.
+	Export() *Exported
+}
+
+// amend adds to a salvage's piece the export's word on its table, if the export has rows from after the folders' frontier.
+// The folders' catalog may then know nothing of the load that those rows are a part of.
+func (e *Exported) amend(salvaged *Piece, s slice, frontier row.Version) {
+	if e == nil {
+		return
+	}
+	for _, piece := range e.manifest.Pieces {
+		if piece.partition != s.partition || piece.Table != s.table.Name || row.Version(piece.Last) <= frontier {
+			continue
+		}
+		if piece.Release == wasUnfinished || piece.Release == wasImporting && salvaged.Release == "" {
+			salvaged.Release = piece.Release
+		}
+		salvaged.Options = cmp.Or(piece.Options, salvaged.Options)
+	}
+}
 
 // salvagedState is empty unless the folders' table was open, or their rows had not reached its receipt, by the rule of ledger.Prove.
 // A history that has forgotten a point's term proves nothing of it. A later point does, since the origin took that on top of the earlier one.

@@ -71,3 +71,29 @@ func TestASalvageThatLacksAPartitionIsNotWholeByAnUpgradesReceipt(t *testing.T) 
 		}
 	}
 }
+
+// withExport is a salvage's source, whose folders knew of no load and no release.
+type withExport struct {
+	Source
+	export *Exported
+}
+
+func (withExport) Catalog() *catalog.Catalog { return nil }
+func (w withExport) Export() *Exported       { return w.export }
+
+func TestASalvageTakesTheWordOfAnExportThatIsNewerThanItsFolders(t *testing.T) {
+	exported := &Exported{manifest: &Manifest{
+		Live: map[string][]string{"v2": {"europe"}}, Pieces: []Piece{{Table: items.Name, Last: 150, Release: wasUnfinished, Options: "bmV3"}},
+	}}
+	for frontier, want := range map[row.Version]Piece{100: {Release: wasUnfinished, Options: "bmV3"}, 200: {}} {
+		salvage := &Salvage{Partitions: []SalvagedPartition{{Copies: []SalvagedCopy{{Frontier: frontier}}}}}
+		var got Piece
+		Export{Origin: withExport{export: exported}, Salvage: salvage}.describeWholeness(&got, slice{items, 0})
+		if got != want {
+			t.Errorf("with the frontier %d: got %+v, want %+v", frontier, got, want)
+		}
+		if exported.mayKnowLaterSwitch(salvage, map[string][]string{"base": {"europe"}}) != (frontier == 100) {
+			t.Errorf("with the frontier %d, the folders' live release is misjudged", frontier)
+		}
+	}
+}

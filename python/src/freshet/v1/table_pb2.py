@@ -16,7 +16,7 @@ from freshet.v1 import directory_pb2 as freshet_dot_v1_dot_directory__pb2
 from google.protobuf import duration_pb2 as google_dot_protobuf_dot_duration__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16\x66reshet/v1/table.proto\x12\nfreshet.v1\x1a\x1a\x66reshet/v1/directory.proto\x1a\x1egoogle/protobuf/duration.proto\"\x13\n\x11ListTablesRequest\"\x8a\x02\n\x12ListTablesResponse\x12!\n\x06tables\x18\x01 \x03(\x0b\x32\x11.freshet.v1.Table\x12+\n\x0b\x63ompletions\x18\x02 \x03(\x0b\x32\x16.freshet.v1.Completion\x12:\n\x06guards\x18\x03 \x03(\x0b\x32*.freshet.v1.ListTablesResponse.GuardsEntry\x12%\n\x08releases\x18= \x03(\x0b\x32\x13.freshet.v1.Release\x1a\x41\n\x0bGuardsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12!\n\x05value\x18\x02 \x01(\x0b\x32\x12.freshet.v1.Guards:\x02\x38\x01\",\n\x06Guards\x12\x10\n\x08max_norm\x18\x01 \x01(\x01\x12\x10\n\x08max_move\x18\x02 \x01(\x01\"t\n\nCompletion\x12\x0f\n\x07release\x18\x01 \x01(\t\x12\r\n\x05model\x18\x02 \x01(\t\x12\x10\n\x08\x63omplete\x18\x03 \x01(\x08\x12\x10\n\x08versions\x18\x04 \x03(\x06\x12\x10\n\x08unproved\x18\x05 \x01(\x08J\x04\x08\x06\x10\x07J\x04\x08\x07\x10\x08J\x04\x08\x08\x10\t\"i\n\x0bListRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\x11\n\tpartition\x18\x02 \x01(\r\x12\x0c\n\x04\x66rom\x18\x03 \x01(\x06\x12\x16\n\x0ewithout_values\x18\x04 \x01(\x08\x12\x12\n\nfor_rescue\x18\x05 \x01(\x08\"\xa7\x01\n\x0cListResponse\x12\x0b\n\x03ids\x18\x01 \x03(\x06\x12\x10\n\x08versions\x18\x02 \x03(\x06\x12\x0e\n\x06values\x18\x03 \x01(\x0c\x12\x0c\n\x04next\x18\x04 \x01(\x06\x12\r\n\x05\x61s_of\x18\x05 \x01(\x06\x12\x10\n\x08\x63hecksum\x18\x06 \x01(\x06\x12-\n\x05terms\x18\x07 \x03(\x0b\x32\x1e.freshet.v1.RescueRequest.TermJ\x04\x08\x08\x10\tJ\x04\x08\t\x10\n\"6\n\x15NoteComparisonRequest\x12\r\n\x05group\x18\x01 \x01(\r\x12\x0e\n\x06tables\x18\x02 \x03(\t\"\x18\n\x16NoteComparisonResponse\"\x85\x01\n\x14PrepareImportRequest\x12\r\n\x05group\x18\x01 \x01(\r\x12\x0e\n\x06tables\x18\x02 \x03(\t\x12\x0e\n\x06writer\x18\x03 \x01(\t\x12\x1a\n\rreserve_bytes\x18\x04 \x01(\x04H\x00\x88\x01\x01\x12\x10\n\x08\x66inished\x18\x05 \x01(\x08\x42\x10\n\x0e_reserve_bytes\"|\n\x15PrepareImportResponse\x12\x16\n\x0estopped_tables\x18\x01 \x03(\t\x12\x0e\n\x06\x63losed\x18\x02 \x01(\x08\x12\x10\n\x08\x63\x61pacity\x18\x03 \x01(\x04\x12\x11\n\trow_bytes\x18\x04 \x01(\x04\x12\x16\n\x0ereserved_bytes\x18\x05 \x01(\x04\"<\n\x0b\x44ropRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\r\x12\x0f\n\x07release\x18\x03 \x01(\t\"\x1f\n\x0c\x44ropResponse\x12\x0f\n\x07version\x18\x01 \x01(\x06\">\n\rExpireRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\r\x12\x0f\n\x07\x64ry_run\x18\x03 \x01(\x08\"\x1e\n\x0e\x45xpireResponse\x12\x0c\n\x04rows\x18\x01 \x01(\x04\"\xd1\x04\n\rRescueRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\r\x12\x0b\n\x03ids\x18\x03 \x03(\x06\x12\x10\n\x08versions\x18\x04 \x03(\x06\x12\x0e\n\x06values\x18\x05 \x01(\x0c\x12\x0f\n\x07\x64\x65letes\x18\n \x03(\x06\x12\x12\n\nsalvage_id\x18\x13 \x01(\x06\x12\x0f\n\x07guessed\x18\r \x01(\x08\x12-\n\x05terms\x18\x06 \x03(\x0b\x32\x1e.freshet.v1.RescueRequest.Term\x12\x0f\n\x07highest\x18\x07 \x01(\x06\x12\x11\n\trestamped\x18\x11 \x01(\x06\x12\x34\n\x08\x64oubtful\x18\x14 \x01(\x0e\x32\".freshet.v1.RescueRequest.Doubtful\x12\x15\n\rtake_unproven\x18\x18 \x01(\x08\x12\x16\n\x0e\x64\x65lete_unknown\x18\x15 \x01(\x08\x12\x0f\n\x07\x64ry_run\x18\t \x01(\x08\x12\x15\n\x08\x66rontier\x18\x16 \x01(\x06H\x00\x88\x01\x01\x12\x15\n\rother_cluster\x18\x17 \x01(\x08\x12\x10\n\x08\x63hecksum\x18\x0f \x01(\x06\x1a!\n\x04Term\x12\n\n\x02id\x18\x01 \x01(\x06\x12\r\n\x05\x61\x66ter\x18\x02 \x01(\x06\"`\n\x08\x44oubtful\x12\x18\n\x14\x44OUBTFUL_UNSPECIFIED\x10\x00\x12\x12\n\x0e\x44OUBTFUL_MERGE\x10\x01\x12\x11\n\rDOUBTFUL_TAKE\x10\x02\x12\x13\n\x0f\x44OUBTFUL_REBASE\x10\x03\x42\x0b\n\t_frontierJ\x04\x08\x08\x10\tJ\x04\x08\x0b\x10\x0cJ\x04\x08\x0c\x10\rJ\x04\x08\x0e\x10\x0fJ\x04\x08\x10\x10\x11J\x04\x08\x12\x10\x13\"\xd0\x01\n\x0eRescueResponse\x12\x11\n\tunchanged\x18\x01 \x01(\x04\x12\x0f\n\x07\x63hanged\x18\x02 \x01(\x04\x12\r\n\x05\x61\x64\x64\x65\x64\x18\x03 \x01(\x04\x12\x0f\n\x07\x64\x65leted\x18\x06 \x01(\x04\x12\x12\n\nsuperseded\x18\x04 \x01(\x04\x12\x10\n\x08\x64oubtful\x18\x05 \x01(\x04\x12\x13\n\x0b\x63onflicting\x18\x08 \x01(\x04\x12\x10\n\x08unproven\x18\x0b \x01(\x04\x12\x0f\n\x07unknown\x18\t \x01(\x04\x12\x16\n\x0ewithholds_rows\x18\n \x01(\x08J\x04\x08\x07\x10\x08\"3\n\rReopenRequest\x12\r\n\x05group\x18\x01 \x01(\r\x12\r\n\x05\x66orce\x18\x02 \x01(\x08J\x04\x08\x03\x10\x04\"*\n\x0eReopenResponse\x12\x12\n\nwas_closed\x18\x01 \x01(\x08J\x04\x08\x02\x10\x03\"+\n\x0e\x45xplainRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\x06\"u\n\x0f\x45xplainResponse\x12\x11\n\tpartition\x18\x01 \x01(\r\x12#\n\x06origin\x18\x02 \x01(\x0b\x32\x13.freshet.v1.Holding\x12*\n\x07regions\x18\x03 \x03(\x0b\x32\x19.freshet.v1.RegionHolding\"7\n\x07Holding\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x0f\n\x07version\x18\x02 \x01(\x06\x12\r\n\x05\x66ound\x18\x03 \x01(\x08\"\xa3\x01\n\rRegionHolding\x12\x0e\n\x06region\x18\x01 \x01(\t\x12#\n\x06relays\x18\x02 \x03(\x0b\x32\x13.freshet.v1.Holding\x12\x0e\n\x06silent\x18\x03 \x03(\t\x12\x0f\n\x07\x63urrent\x18\x04 \x01(\x08\x12\x11\n\tqueued_at\x18\x05 \x01(\t\x12)\n\x06\x64ue_in\x18\x06 \x01(\x0b\x32\x19.google.protobuf.Duration2\x87\x05\n\x0cTableService\x12K\n\nListTables\x12\x1d.freshet.v1.ListTablesRequest\x1a\x1e.freshet.v1.ListTablesResponse\x12\x39\n\x04List\x12\x17.freshet.v1.ListRequest\x1a\x18.freshet.v1.ListResponse\x12\x39\n\x04\x44rop\x12\x17.freshet.v1.DropRequest\x1a\x18.freshet.v1.DropResponse\x12?\n\x06\x45xpire\x12\x19.freshet.v1.ExpireRequest\x1a\x1a.freshet.v1.ExpireResponse\x12?\n\x06Rescue\x12\x19.freshet.v1.RescueRequest\x1a\x1a.freshet.v1.RescueResponse\x12W\n\x0eNoteComparison\x12!.freshet.v1.NoteComparisonRequest\x1a\".freshet.v1.NoteComparisonResponse\x12T\n\rPrepareImport\x12 .freshet.v1.PrepareImportRequest\x1a!.freshet.v1.PrepareImportResponse\x12?\n\x06Reopen\x12\x19.freshet.v1.ReopenRequest\x1a\x1a.freshet.v1.ReopenResponse\x12\x42\n\x07\x45xplain\x12\x1a.freshet.v1.ExplainRequest\x1a\x1b.freshet.v1.ExplainResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16\x66reshet/v1/table.proto\x12\nfreshet.v1\x1a\x1a\x66reshet/v1/directory.proto\x1a\x1egoogle/protobuf/duration.proto\"\x13\n\x11ListTablesRequest\"\x8a\x02\n\x12ListTablesResponse\x12!\n\x06tables\x18\x01 \x03(\x0b\x32\x11.freshet.v1.Table\x12+\n\x0b\x63ompletions\x18\x02 \x03(\x0b\x32\x16.freshet.v1.Completion\x12:\n\x06guards\x18\x03 \x03(\x0b\x32*.freshet.v1.ListTablesResponse.GuardsEntry\x12%\n\x08releases\x18= \x03(\x0b\x32\x13.freshet.v1.Release\x1a\x41\n\x0bGuardsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12!\n\x05value\x18\x02 \x01(\x0b\x32\x12.freshet.v1.Guards:\x02\x38\x01\",\n\x06Guards\x12\x10\n\x08max_norm\x18\x01 \x01(\x01\x12\x10\n\x08max_move\x18\x02 \x01(\x01\"\x86\x01\n\nCompletion\x12\x0f\n\x07release\x18\x01 \x01(\t\x12\r\n\x05model\x18\x02 \x01(\t\x12\x10\n\x08\x63omplete\x18\x03 \x01(\x08\x12\x10\n\x08versions\x18\x04 \x03(\x06\x12\x10\n\x08unproved\x18\x05 \x01(\x08\x12\x10\n\x08switched\x18\t \x01(\x04J\x04\x08\x06\x10\x07J\x04\x08\x07\x10\x08J\x04\x08\x08\x10\t\"i\n\x0bListRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\x11\n\tpartition\x18\x02 \x01(\r\x12\x0c\n\x04\x66rom\x18\x03 \x01(\x06\x12\x16\n\x0ewithout_values\x18\x04 \x01(\x08\x12\x12\n\nfor_rescue\x18\x05 \x01(\x08\"\xa7\x01\n\x0cListResponse\x12\x0b\n\x03ids\x18\x01 \x03(\x06\x12\x10\n\x08versions\x18\x02 \x03(\x06\x12\x0e\n\x06values\x18\x03 \x01(\x0c\x12\x0c\n\x04next\x18\x04 \x01(\x06\x12\r\n\x05\x61s_of\x18\x05 \x01(\x06\x12\x10\n\x08\x63hecksum\x18\x06 \x01(\x06\x12-\n\x05terms\x18\x07 \x03(\x0b\x32\x1e.freshet.v1.RescueRequest.TermJ\x04\x08\x08\x10\tJ\x04\x08\t\x10\n\"6\n\x15NoteComparisonRequest\x12\r\n\x05group\x18\x01 \x01(\r\x12\x0e\n\x06tables\x18\x02 \x03(\t\"\x18\n\x16NoteComparisonResponse\"\x85\x01\n\x14PrepareImportRequest\x12\r\n\x05group\x18\x01 \x01(\r\x12\x0e\n\x06tables\x18\x02 \x03(\t\x12\x0e\n\x06writer\x18\x03 \x01(\t\x12\x1a\n\rreserve_bytes\x18\x04 \x01(\x04H\x00\x88\x01\x01\x12\x10\n\x08\x66inished\x18\x05 \x01(\x08\x42\x10\n\x0e_reserve_bytes\"|\n\x15PrepareImportResponse\x12\x16\n\x0estopped_tables\x18\x01 \x03(\t\x12\x0e\n\x06\x63losed\x18\x02 \x01(\x08\x12\x10\n\x08\x63\x61pacity\x18\x03 \x01(\x04\x12\x11\n\trow_bytes\x18\x04 \x01(\x04\x12\x16\n\x0ereserved_bytes\x18\x05 \x01(\x04\"<\n\x0b\x44ropRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\r\x12\x0f\n\x07release\x18\x03 \x01(\t\"\x1f\n\x0c\x44ropResponse\x12\x0f\n\x07version\x18\x01 \x01(\x06\">\n\rExpireRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\r\x12\x0f\n\x07\x64ry_run\x18\x03 \x01(\x08\"\x1e\n\x0e\x45xpireResponse\x12\x0c\n\x04rows\x18\x01 \x01(\x04\"\xd1\x04\n\rRescueRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\r\x12\x0b\n\x03ids\x18\x03 \x03(\x06\x12\x10\n\x08versions\x18\x04 \x03(\x06\x12\x0e\n\x06values\x18\x05 \x01(\x0c\x12\x0f\n\x07\x64\x65letes\x18\n \x03(\x06\x12\x12\n\nsalvage_id\x18\x13 \x01(\x06\x12\x0f\n\x07guessed\x18\r \x01(\x08\x12-\n\x05terms\x18\x06 \x03(\x0b\x32\x1e.freshet.v1.RescueRequest.Term\x12\x0f\n\x07highest\x18\x07 \x01(\x06\x12\x11\n\trestamped\x18\x11 \x01(\x06\x12\x34\n\x08\x64oubtful\x18\x14 \x01(\x0e\x32\".freshet.v1.RescueRequest.Doubtful\x12\x15\n\rtake_unproven\x18\x18 \x01(\x08\x12\x16\n\x0e\x64\x65lete_unknown\x18\x15 \x01(\x08\x12\x0f\n\x07\x64ry_run\x18\t \x01(\x08\x12\x15\n\x08\x66rontier\x18\x16 \x01(\x06H\x00\x88\x01\x01\x12\x15\n\rother_cluster\x18\x17 \x01(\x08\x12\x10\n\x08\x63hecksum\x18\x0f \x01(\x06\x1a!\n\x04Term\x12\n\n\x02id\x18\x01 \x01(\x06\x12\r\n\x05\x61\x66ter\x18\x02 \x01(\x06\"`\n\x08\x44oubtful\x12\x18\n\x14\x44OUBTFUL_UNSPECIFIED\x10\x00\x12\x12\n\x0e\x44OUBTFUL_MERGE\x10\x01\x12\x11\n\rDOUBTFUL_TAKE\x10\x02\x12\x13\n\x0f\x44OUBTFUL_REBASE\x10\x03\x42\x0b\n\t_frontierJ\x04\x08\x08\x10\tJ\x04\x08\x0b\x10\x0cJ\x04\x08\x0c\x10\rJ\x04\x08\x0e\x10\x0fJ\x04\x08\x10\x10\x11J\x04\x08\x12\x10\x13\"\xd0\x01\n\x0eRescueResponse\x12\x11\n\tunchanged\x18\x01 \x01(\x04\x12\x0f\n\x07\x63hanged\x18\x02 \x01(\x04\x12\r\n\x05\x61\x64\x64\x65\x64\x18\x03 \x01(\x04\x12\x0f\n\x07\x64\x65leted\x18\x06 \x01(\x04\x12\x12\n\nsuperseded\x18\x04 \x01(\x04\x12\x10\n\x08\x64oubtful\x18\x05 \x01(\x04\x12\x13\n\x0b\x63onflicting\x18\x08 \x01(\x04\x12\x10\n\x08unproven\x18\x0b \x01(\x04\x12\x0f\n\x07unknown\x18\t \x01(\x04\x12\x16\n\x0ewithholds_rows\x18\n \x01(\x08J\x04\x08\x07\x10\x08\"3\n\rReopenRequest\x12\r\n\x05group\x18\x01 \x01(\r\x12\r\n\x05\x66orce\x18\x02 \x01(\x08J\x04\x08\x03\x10\x04\"*\n\x0eReopenResponse\x12\x12\n\nwas_closed\x18\x01 \x01(\x08J\x04\x08\x02\x10\x03\"+\n\x0e\x45xplainRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\x06\"u\n\x0f\x45xplainResponse\x12\x11\n\tpartition\x18\x01 \x01(\r\x12#\n\x06origin\x18\x02 \x01(\x0b\x32\x13.freshet.v1.Holding\x12*\n\x07regions\x18\x03 \x03(\x0b\x32\x19.freshet.v1.RegionHolding\"7\n\x07Holding\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x0f\n\x07version\x18\x02 \x01(\x06\x12\r\n\x05\x66ound\x18\x03 \x01(\x08\"\xa3\x01\n\rRegionHolding\x12\x0e\n\x06region\x18\x01 \x01(\t\x12#\n\x06relays\x18\x02 \x03(\x0b\x32\x13.freshet.v1.Holding\x12\x0e\n\x06silent\x18\x03 \x03(\t\x12\x0f\n\x07\x63urrent\x18\x04 \x01(\x08\x12\x11\n\tqueued_at\x18\x05 \x01(\t\x12)\n\x06\x64ue_in\x18\x06 \x01(\x0b\x32\x19.google.protobuf.Duration2\x87\x05\n\x0cTableService\x12K\n\nListTables\x12\x1d.freshet.v1.ListTablesRequest\x1a\x1e.freshet.v1.ListTablesResponse\x12\x39\n\x04List\x12\x17.freshet.v1.ListRequest\x1a\x18.freshet.v1.ListResponse\x12\x39\n\x04\x44rop\x12\x17.freshet.v1.DropRequest\x1a\x18.freshet.v1.DropResponse\x12?\n\x06\x45xpire\x12\x19.freshet.v1.ExpireRequest\x1a\x1a.freshet.v1.ExpireResponse\x12?\n\x06Rescue\x12\x19.freshet.v1.RescueRequest\x1a\x1a.freshet.v1.RescueResponse\x12W\n\x0eNoteComparison\x12!.freshet.v1.NoteComparisonRequest\x1a\".freshet.v1.NoteComparisonResponse\x12T\n\rPrepareImport\x12 .freshet.v1.PrepareImportRequest\x1a!.freshet.v1.PrepareImportResponse\x12?\n\x06Reopen\x12\x19.freshet.v1.ReopenRequest\x1a\x1a.freshet.v1.ReopenResponse\x12\x42\n\x07\x45xplain\x12\x1a.freshet.v1.ExplainRequest\x1a\x1b.freshet.v1.ExplainResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -34,48 +34,48 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_LISTTABLESRESPONSE_GUARDSENTRY']._serialized_end=386
   _globals['_GUARDS']._serialized_start=388
   _globals['_GUARDS']._serialized_end=432
-  _globals['_COMPLETION']._serialized_start=434
-  _globals['_COMPLETION']._serialized_end=550
-  _globals['_LISTREQUEST']._serialized_start=552
-  _globals['_LISTREQUEST']._serialized_end=657
-  _globals['_LISTRESPONSE']._serialized_start=660
-  _globals['_LISTRESPONSE']._serialized_end=827
-  _globals['_NOTECOMPARISONREQUEST']._serialized_start=829
-  _globals['_NOTECOMPARISONREQUEST']._serialized_end=883
-  _globals['_NOTECOMPARISONRESPONSE']._serialized_start=885
-  _globals['_NOTECOMPARISONRESPONSE']._serialized_end=909
-  _globals['_PREPAREIMPORTREQUEST']._serialized_start=912
-  _globals['_PREPAREIMPORTREQUEST']._serialized_end=1045
-  _globals['_PREPAREIMPORTRESPONSE']._serialized_start=1047
-  _globals['_PREPAREIMPORTRESPONSE']._serialized_end=1171
-  _globals['_DROPREQUEST']._serialized_start=1173
-  _globals['_DROPREQUEST']._serialized_end=1233
-  _globals['_DROPRESPONSE']._serialized_start=1235
-  _globals['_DROPRESPONSE']._serialized_end=1266
-  _globals['_EXPIREREQUEST']._serialized_start=1268
-  _globals['_EXPIREREQUEST']._serialized_end=1330
-  _globals['_EXPIRERESPONSE']._serialized_start=1332
-  _globals['_EXPIRERESPONSE']._serialized_end=1362
-  _globals['_RESCUEREQUEST']._serialized_start=1365
-  _globals['_RESCUEREQUEST']._serialized_end=1958
-  _globals['_RESCUEREQUEST_TERM']._serialized_start=1778
-  _globals['_RESCUEREQUEST_TERM']._serialized_end=1811
-  _globals['_RESCUEREQUEST_DOUBTFUL']._serialized_start=1813
-  _globals['_RESCUEREQUEST_DOUBTFUL']._serialized_end=1909
-  _globals['_RESCUERESPONSE']._serialized_start=1961
-  _globals['_RESCUERESPONSE']._serialized_end=2169
-  _globals['_REOPENREQUEST']._serialized_start=2171
-  _globals['_REOPENREQUEST']._serialized_end=2222
-  _globals['_REOPENRESPONSE']._serialized_start=2224
-  _globals['_REOPENRESPONSE']._serialized_end=2266
-  _globals['_EXPLAINREQUEST']._serialized_start=2268
-  _globals['_EXPLAINREQUEST']._serialized_end=2311
-  _globals['_EXPLAINRESPONSE']._serialized_start=2313
-  _globals['_EXPLAINRESPONSE']._serialized_end=2430
-  _globals['_HOLDING']._serialized_start=2432
-  _globals['_HOLDING']._serialized_end=2487
-  _globals['_REGIONHOLDING']._serialized_start=2490
-  _globals['_REGIONHOLDING']._serialized_end=2653
-  _globals['_TABLESERVICE']._serialized_start=2656
-  _globals['_TABLESERVICE']._serialized_end=3303
+  _globals['_COMPLETION']._serialized_start=435
+  _globals['_COMPLETION']._serialized_end=569
+  _globals['_LISTREQUEST']._serialized_start=571
+  _globals['_LISTREQUEST']._serialized_end=676
+  _globals['_LISTRESPONSE']._serialized_start=679
+  _globals['_LISTRESPONSE']._serialized_end=846
+  _globals['_NOTECOMPARISONREQUEST']._serialized_start=848
+  _globals['_NOTECOMPARISONREQUEST']._serialized_end=902
+  _globals['_NOTECOMPARISONRESPONSE']._serialized_start=904
+  _globals['_NOTECOMPARISONRESPONSE']._serialized_end=928
+  _globals['_PREPAREIMPORTREQUEST']._serialized_start=931
+  _globals['_PREPAREIMPORTREQUEST']._serialized_end=1064
+  _globals['_PREPAREIMPORTRESPONSE']._serialized_start=1066
+  _globals['_PREPAREIMPORTRESPONSE']._serialized_end=1190
+  _globals['_DROPREQUEST']._serialized_start=1192
+  _globals['_DROPREQUEST']._serialized_end=1252
+  _globals['_DROPRESPONSE']._serialized_start=1254
+  _globals['_DROPRESPONSE']._serialized_end=1285
+  _globals['_EXPIREREQUEST']._serialized_start=1287
+  _globals['_EXPIREREQUEST']._serialized_end=1349
+  _globals['_EXPIRERESPONSE']._serialized_start=1351
+  _globals['_EXPIRERESPONSE']._serialized_end=1381
+  _globals['_RESCUEREQUEST']._serialized_start=1384
+  _globals['_RESCUEREQUEST']._serialized_end=1977
+  _globals['_RESCUEREQUEST_TERM']._serialized_start=1797
+  _globals['_RESCUEREQUEST_TERM']._serialized_end=1830
+  _globals['_RESCUEREQUEST_DOUBTFUL']._serialized_start=1832
+  _globals['_RESCUEREQUEST_DOUBTFUL']._serialized_end=1928
+  _globals['_RESCUERESPONSE']._serialized_start=1980
+  _globals['_RESCUERESPONSE']._serialized_end=2188
+  _globals['_REOPENREQUEST']._serialized_start=2190
+  _globals['_REOPENREQUEST']._serialized_end=2241
+  _globals['_REOPENRESPONSE']._serialized_start=2243
+  _globals['_REOPENRESPONSE']._serialized_end=2285
+  _globals['_EXPLAINREQUEST']._serialized_start=2287
+  _globals['_EXPLAINREQUEST']._serialized_end=2330
+  _globals['_EXPLAINRESPONSE']._serialized_start=2332
+  _globals['_EXPLAINRESPONSE']._serialized_end=2449
+  _globals['_HOLDING']._serialized_start=2451
+  _globals['_HOLDING']._serialized_end=2506
+  _globals['_REGIONHOLDING']._serialized_start=2509
+  _globals['_REGIONHOLDING']._serialized_end=2672
+  _globals['_TABLESERVICE']._serialized_start=2675
+  _globals['_TABLESERVICE']._serialized_end=3322
 # @@protoc_insertion_point(module_scope)
