@@ -140,3 +140,12 @@ func TestAnImportThatARollbackShutsOutChangesNothing(t *testing.T) {
 	c.awaitCommand("rollback", "--resume-writers")
 	c.mustCommand("import", c.checkpointOf(2, 100, 4))
 }
+
+func TestAnImportThatIsRefusedForItsLayoutChangesNothing(t *testing.T) {
+	c := startForRankers(t)
+	c.mustCommand("import", c.checkpointOf(1, 100, 4))
+	header := safetensors.Header{Tensors: []safetensors.Tensor{{Name: "tower.bias", Type: "F32", Shape: []int64{1, 2}, Bytes: 8}}}
+	reshaped := filepath.Join(t.TempDir(), "model.safetensors")
+	c.must(os.WriteFile(reshaped, append(header.Encode(), make([]byte, 8)...), 0o644))
+	c.checkImportRefused("other names, shapes", "tower", reshaped)
+}
