@@ -60,6 +60,7 @@ func TestASalvageOfTwoModelsNamesBothReleasesAndServesNeitherFirstOne(t *testing
 	c.mustCommand("import", salvage)
 	c.expectTableState("items@v2", freshetv1.Receipt_STATE_WHOLE)
 	c.expectTableState("items", freshetv1.Receipt_STATE_UNSPECIFIED)
+	c.checkCommandRefused("has no rows", "release", "promote", "base", "--when-ready")
 }
 
 func TestASalvageThatLeavesRowsOutMakesNoTableWhole(t *testing.T) {

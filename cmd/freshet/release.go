@@ -159,7 +159,7 @@ type releasePromoteCommand struct {
 	releaseFlags
 	Region    []string `placeholder:"NAME" help:"Only in this region."`
 	WhenReady bool     `help:"Have each region that is not ready switch by itself once it is."`
-	Force     bool     `help:"Go on even if a region has rankers that name no release. Their lookups then fail."`
+	Force     bool     `help:"Go on even if the release has no rows, or a region has rankers that name no release. Their lookups then fail."`
 }
 
 func (c *releasePromoteCommand) Run(ctx context.Context) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 // promoteEvery is how often the leader of group 0 looks whether a region is ready for its next release.
@@ -22,6 +24,7 @@ func (s *releaseService) PromoteRelease(ctx context.Context, request *freshetv1.
 	if err != nil {
 		return nil, asStatus(err)
 	}
+	isEmptyBeside := s.findEmptiness(ctx, request.Name)
 	recorded, err := s.record(ctx, func(known *catalog.Catalog, edit catalog.Edit) error {
 		regions := request.Regions
 		if len(regions) == 0 {
@@ -36,6 +39,9 @@ func (s *releaseService) PromoteRelease(ctx context.Context, request *freshetv1.
 			}
 			if err := cmp.Or(s.checkNotRolledBackInPart(request.Name), refused); err != nil {
 				return err
+			}
+			if isEmptyBeside(live) && !request.Force {
+				return fmt.Errorf("release %s has no rows, so rankers in %s would find none: fill it first, or add --force if it is meant to be empty", request.Name, region)
 			}
 			if regionOf(state, live, region).GetReadUnnamed() && !request.Force {
 				return fmt.Errorf("rankers in %s have made lookups that name no release in the last ten seconds, and cannot follow a switch: "+
@@ -57,6 +63,25 @@ func (s *releaseService) PromoteRelease(ctx context.Context, request *freshetv1.
 		}
 	}
 	return response, nil
+}
+
+// findEmptiness returns a test of whether a release is surely empty, while another has rows. Only a model's first release can be
+// so unasked: it is complete from the start, also in a cluster that was restored from one which had retired it.
+func (s *releaseService) findEmptiness(ctx context.Context, release string) func(other string) bool {
+	known := s.origin.replica.Catalog()
+	hasAny := func(held []row.Table, release string) bool {
+		tables := slices.Sorted(maps.Values(known.TablesOf(release)))
+		return slices.ContainsFunc(held, func(table row.Table) bool {
+			_, found := slices.BinarySearch(tables, table)
+			return found
+		})
+	}
+	if held, _ := s.origin.replica.TablesHeld(); !known.HasReleases() || !known.IsFirstRelease(release) || hasAny(held, release) {
+		return func(string) bool { return false }
+	}
+	poll, complete := s.origin.poll(ctx, s.others, true)
+	isEmpty := len(complete) == s.origin.shape.Partitions && !hasAny(poll.Held, release)
+	return func(other string) bool { return isEmpty && hasAny(poll.Held, other) }
 }
 
 // regions lists those of this node's file, and any other that serves a release's model: the file may be stale.
