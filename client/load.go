@@ -165,6 +165,8 @@ func (l *Load) Reserve(ctx context.Context, table string, rows, rowBytes int) (i
 		request := &freshetv1.ReserveRequest{Table: table, Rows: uint32(rows), RowBytes: uint32(rowBytes)}
 		if l.PacedBy() == "" { // otherwise the rows of loads that have ended may be on their way too
 			request.BytesGranted = new(l.bytesGranted)
+		} else {
+			request.BytesGrantedWhileHeld = new(l.bytesGranted)
 		}
 		granted, err := l.call(ctx, request)
 		if err != nil {

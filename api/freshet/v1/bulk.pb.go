@@ -43,9 +43,12 @@ type ReserveRequest struct {
 	Training bool `protobuf:"varint,8,opt,name=training,proto3" json:"training,omitempty"`
 	// The sum of `bytes` in the load's answers so far. A new leader allows for those still being on their way.
 	// Without it, that leader grants nothing until the regions have caught up.
-	BytesGranted  *uint64 `protobuf:"varint,9,opt,name=bytes_granted,json=bytesGranted,proto3,oneof" json:"bytes_granted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BytesGranted *uint64 `protobuf:"varint,9,opt,name=bytes_granted,json=bytesGranted,proto3,oneof" json:"bytes_granted,omitempty"`
+	// The same sum, in place of bytes_granted, once the load has been held back. Other loads may then have filled the
+	// links, so a new leader goes by this only for a region of which nothing is heard.
+	BytesGrantedWhileHeld *uint64 `protobuf:"varint,11,opt,name=bytes_granted_while_held,json=bytesGrantedWhileHeld,proto3,oneof" json:"bytes_granted_while_held,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReserveRequest) Reset() {
@@ -137,6 +140,13 @@ func (x *ReserveRequest) GetTraining() bool {
 func (x *ReserveRequest) GetBytesGranted() uint64 {
 	if x != nil && x.BytesGranted != nil {
 		return *x.BytesGranted
+	}
+	return 0
+}
+
+func (x *ReserveRequest) GetBytesGrantedWhileHeld() uint64 {
+	if x != nil && x.BytesGrantedWhileHeld != nil {
+		return *x.BytesGrantedWhileHeld
 	}
 	return 0
 }
@@ -325,7 +335,7 @@ var File_freshet_v1_bulk_proto protoreflect.FileDescriptor
 const file_freshet_v1_bulk_proto_rawDesc = "" +
 	"\n" +
 	"\x15freshet/v1/bulk.proto\x12\n" +
-	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\xa7\x02\n" +
+	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\x82\x03\n" +
 	"\x0eReserveRequest\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x06R\x04load\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -335,9 +345,11 @@ const file_freshet_v1_bulk_proto_rawDesc = "" +
 	"\bfinished\x18\x06 \x01(\bR\bfinished\x12\x14\n" +
 	"\x05table\x18\a \x01(\tR\x05table\x12\x1a\n" +
 	"\btraining\x18\b \x01(\bR\btraining\x12(\n" +
-	"\rbytes_granted\x18\t \x01(\x04H\x01R\fbytesGranted\x88\x01\x01B\v\n" +
+	"\rbytes_granted\x18\t \x01(\x04H\x01R\fbytesGranted\x88\x01\x01\x12<\n" +
+	"\x18bytes_granted_while_held\x18\v \x01(\x04H\x02R\x15bytesGrantedWhileHeld\x88\x01\x01B\v\n" +
 	"\t_progressB\x10\n" +
-	"\x0e_bytes_grantedJ\x04\b\n" +
+	"\x0e_bytes_grantedB\x1b\n" +
+	"\x19_bytes_granted_while_heldJ\x04\b\n" +
 	"\x10\v\"\xc0\x01\n" +
 	"\x0fReserveResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\rR\x04rows\x12:\n" +

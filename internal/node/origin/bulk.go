@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -137,8 +138,8 @@ func pacingRequest(request *freshetv1.ReserveRequest) (pacing.Request, error) {
 		return wanted, errors.New("name: give at most 128 bytes")
 	}
 	wanted.Name = strings.Join(strings.FieldsFunc(request.Name, unicode.IsControl), " ") // it goes to operators' terminals
-	if request.BytesGranted != nil {
-		wanted.BytesPublished = new(int(min(request.GetBytesGranted(), math.MaxInt)))
+	if granted := cmp.Or(request.BytesGranted, request.BytesGrantedWhileHeld); granted != nil {
+		wanted.BytesPublished, wanted.WasHeld = new(int(min(*granted, math.MaxInt))), request.BytesGranted == nil
 	}
 	if request.Progress != nil {
 		wanted.Progress = request.GetProgress()

@@ -34,6 +34,8 @@ type Request struct {
 	BesideTraining bool
 	// BytesPublished, if it is known, is all that the load has published, under this leader and earlier ones.
 	BytesPublished *int
+	// WasHeld says that an earlier leader has held the load back, so that other loads may have filled the links.
+	WasHeld bool
 }
 
 // LinkBytesPerRow returns what each of the rows takes on a link.
@@ -157,7 +159,7 @@ func (p *Pacer) loadOf(now time.Duration, request Request) *Load {
 		p.grants = append(p.grants, grant{by: now, bytes: float64(*request.BytesPublished)})
 	} else if request.Rows > 0 && !p.tookOver {
 		// A load's first request is for no rows. So this one began under another leader, or has long been silent.
-		p.assumeEarlierGrants(now, request.BytesPublished)
+		p.assumeEarlierGrants(now, request)
 	}
 	start := milestone{now, request.Progress}
 	load := &Load{Name: request.Name, First: request.ClusterEmpty, began: now, heard: now, since: start, next: start}

@@ -89,6 +89,9 @@ type Pacer struct {
 type grant struct {
 	by    time.Duration
 	bytes float64
+	// isGuess is for what other loads may have had from an earlier leader. A region that is heard soon shows
+	// whether that is on its way. An unheard one never does, so the guess would hold every load for a bound.
+	isGuess bool
 }
 
 // New returns a pacer that knows of no region, and so holds nothing back.
@@ -208,7 +211,7 @@ func (p *Pacer) urgentWindow(now time.Duration, region Region, began time.Durati
 	if region.CompleteAt >= began || region.CutOff || slack < 0 {
 		return max(p.roomBeforeLimit(now, region), p.widestWindow(region))
 	}
-	beforeBound := slack.Seconds()*usableShare*region.BytesPerSecond - p.grantedAfter(region.CompleteAt)
+	beforeBound := slack.Seconds()*usableShare*region.BytesPerSecond - p.grantedAfter(region, region.CompleteAt)
 	return min(beforeBound, p.widestWindow(region))
 }
 
@@ -216,11 +219,11 @@ func (p *Pacer) urgentWindow(now time.Duration, region Region, began time.Durati
 func (p *Pacer) roomBeforeLimit(now time.Duration, region Region) float64 {
 	limit := Limit(p.target, p.bound)
 	carriedIn := func(d time.Duration) float64 { return d.Seconds() * usableShare * region.BytesPerSecond }
-	slack, inFlight := limit-(now-region.CompleteAt), p.grantedAfter(region.CompleteAt)
+	slack, inFlight := limit-(now-region.CompleteAt), p.grantedAfter(region, region.CompleteAt)
 
 	bytes := carriedIn(slack) - inFlight
 	if region.BacklogAt != 0 && slack > 0 {
-		backlog := region.BacklogBytes + p.grantedAfter(region.BacklogAt)
+		backlog := region.BacklogBytes + p.grantedAfter(region, region.BacklogAt)
 		bytes = max(bytes, backlogShare*carriedIn(limit)-backlog)
 	}
 	return bytes
@@ -230,12 +233,12 @@ func (p *Pacer) roomBeforeLimit(now time.Duration, region Region) float64 {
 // link full. The other half allows for one that carries far less than was thought.
 func (p *Pacer) widestWindow(region Region) float64 {
 	half := Limit(p.target, p.bound) / 2
-	return half.Seconds()*usableShare*region.BytesPerSecond - p.grantedAfter(region.CompleteAt)
+	return half.Seconds()*usableShare*region.BytesPerSecond - p.grantedAfter(region, region.CompleteAt)
 }
 
 // assumeEarlierGrants stands in for an earlier leader's grants to a load. Those may have filled
-// the narrowest window just now, unless the load is known to have published less than that.
-func (p *Pacer) assumeEarlierGrants(now time.Duration, published *int) {
+// the narrowest window just now, unless the load is known to have published less than that, and was never held back.
+func (p *Pacer) assumeEarlierGrants(now time.Duration, request Request) {
 	regions := p.regionsInService()
 	if len(regions) == 0 {
 		p.tookOver = true
@@ -245,17 +248,21 @@ func (p *Pacer) assumeEarlierGrants(now time.Duration, published *int) {
 	for _, region := range regions {
 		bytes = min(bytes, p.window(now, region))
 	}
-	if published != nil && float64(*published) < bytes {
-		bytes = float64(*published)
-	} else {
-		p.tookOver = true
+	window := max(0, bytes)
+	own := window
+	if request.BytesPublished != nil {
+		own = min(float64(*request.BytesPublished), window)
 	}
-	p.grants = append(p.grants, grant{by: now, bytes: max(0, bytes)})
+	p.grants = append(p.grants, grant{by: now, bytes: own})
+	if request.WasHeld {
+		p.grants = append(p.grants, grant{by: now, bytes: window - own, isGuess: true})
+	}
+	p.tookOver = own == window || request.WasHeld
 }
 
-func (p *Pacer) grantedAfter(moment time.Duration) (bytes float64) {
+func (p *Pacer) grantedAfter(region Region, moment time.Duration) (bytes float64) {
 	for _, g := range p.grants {
-		if g.by > moment {
+		if g.by > moment && !(g.isGuess && region.Unheard) {
 			bytes += g.bytes
 		}
 	}

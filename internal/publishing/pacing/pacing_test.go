@@ -58,7 +58,7 @@ func (l *link) run(length time.Duration) {
 			l.loaded[load] += 256 * float64(rows)
 			published += 256 * float64(rows)
 		}
-		l.queue = append(l.queue, grant{l.now, published})
+		l.queue = append(l.queue, grant{by: l.now, bytes: published})
 		if !l.cut {
 			l.send(l.usable * linkRate)
 		}

@@ -35,7 +35,7 @@ func (p *Pacer) standbyRoom(now time.Duration, regions []Region, request Request
 		// Rows in flight will take memory that no report shows yet.
 		var inFlight float64
 		for _, region := range regions {
-			inFlight = max(inFlight, p.grantedAfter(region.CompleteAt))
+			inFlight = max(inFlight, p.grantedAfter(region, region.CompleteAt))
 		}
 		linkBytesPerMemoryByte := float64(request.LinkBytesPerRow()) / float64(request.RowBytes+RowMemoryOverhead)
 		free := p.standby.memory*linkBytesPerMemoryByte - inFlight

@@ -74,6 +74,8 @@ class Load:
             request.progress = self._granted / self._model_rows()
         if not self.held_time:  # Otherwise the rows of loads that have ended may be on their way too.
             request.bytes_granted = self._bytes_granted
+        else:
+            request.bytes_granted_while_held = self._bytes_granted
         answer = self._origin.reserve(request)
         self._bytes_granted += answer.bytes
         if answer.live:

@@ -19,6 +19,8 @@ def parts_with_room(batch: Batch, reserve: Callable[[ReserveRequest], ReserveRes
         request = ReserveRequest(table=batch.table.name, rows=len(batch.ids) - done, row_bytes=row_bytes)
         if not was_held:  # Otherwise the rows of loads that have ended may be on their way too.
             request.bytes_granted = bytes_granted
+        else:
+            request.bytes_granted_while_held = bytes_granted
         answer = reserve(request)
         bytes_granted += answer.bytes
         was_held = was_held or answer.rows < request.rows

@@ -15,7 +15,7 @@ _sym_db = _symbol_database.Default()
 from google.protobuf import duration_pb2 as google_dot_protobuf_dot_duration__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15\x66reshet/v1/bulk.proto\x12\nfreshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\xd8\x01\n\x0eReserveRequest\x12\x0c\n\x04load\x18\x01 \x01(\x06\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\x0c\n\x04rows\x18\x03 \x01(\r\x12\x11\n\trow_bytes\x18\x04 \x01(\r\x12\x15\n\x08progress\x18\x05 \x01(\x01H\x00\x88\x01\x01\x12\x10\n\x08\x66inished\x18\x06 \x01(\x08\x12\r\n\x05table\x18\x07 \x01(\t\x12\x10\n\x08training\x18\x08 \x01(\x08\x12\x1a\n\rbytes_granted\x18\t \x01(\x04H\x01\x88\x01\x01\x42\x0b\n\t_progressB\x10\n\x0e_bytes_grantedJ\x04\x08\n\x10\x0b\"\x8f\x01\n\x0fReserveResponse\x12\x0c\n\x04rows\x18\x01 \x01(\r\x12.\n\x0bretry_after\x18\x02 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x10\n\x08paced_by\x18\x03 \x01(\t\x12\x0c\n\x04live\x18\x04 \x01(\x08\x12\x0f\n\x07stalled\x18\x05 \x01(\x08\x12\r\n\x05\x62ytes\x18\x06 \x01(\x04\"\x9b\x01\n\nLoadStatus\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0c\n\x04rows\x18\x02 \x01(\x04\x12\x15\n\x08progress\x18\x03 \x01(\x01H\x00\x88\x01\x01\x12,\n\tremaining\x18\x04 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x10\n\x08paced_by\x18\x05 \x01(\t\x12\r\n\x05\x66irst\x18\x06 \x01(\x08\x42\x0b\n\t_progress2Q\n\x0b\x42ulkService\x12\x42\n\x07Reserve\x12\x1a.freshet.v1.ReserveRequest\x1a\x1b.freshet.v1.ReserveResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15\x66reshet/v1/bulk.proto\x12\nfreshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\x9c\x02\n\x0eReserveRequest\x12\x0c\n\x04load\x18\x01 \x01(\x06\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\x0c\n\x04rows\x18\x03 \x01(\r\x12\x11\n\trow_bytes\x18\x04 \x01(\r\x12\x15\n\x08progress\x18\x05 \x01(\x01H\x00\x88\x01\x01\x12\x10\n\x08\x66inished\x18\x06 \x01(\x08\x12\r\n\x05table\x18\x07 \x01(\t\x12\x10\n\x08training\x18\x08 \x01(\x08\x12\x1a\n\rbytes_granted\x18\t \x01(\x04H\x01\x88\x01\x01\x12%\n\x18\x62ytes_granted_while_held\x18\x0b \x01(\x04H\x02\x88\x01\x01\x42\x0b\n\t_progressB\x10\n\x0e_bytes_grantedB\x1b\n\x19_bytes_granted_while_heldJ\x04\x08\n\x10\x0b\"\x8f\x01\n\x0fReserveResponse\x12\x0c\n\x04rows\x18\x01 \x01(\r\x12.\n\x0bretry_after\x18\x02 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x10\n\x08paced_by\x18\x03 \x01(\t\x12\x0c\n\x04live\x18\x04 \x01(\x08\x12\x0f\n\x07stalled\x18\x05 \x01(\x08\x12\r\n\x05\x62ytes\x18\x06 \x01(\x04\"\x9b\x01\n\nLoadStatus\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0c\n\x04rows\x18\x02 \x01(\x04\x12\x15\n\x08progress\x18\x03 \x01(\x01H\x00\x88\x01\x01\x12,\n\tremaining\x18\x04 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x10\n\x08paced_by\x18\x05 \x01(\t\x12\r\n\x05\x66irst\x18\x06 \x01(\x08\x42\x0b\n\t_progress2Q\n\x0b\x42ulkService\x12\x42\n\x07Reserve\x12\x1a.freshet.v1.ReserveRequest\x1a\x1b.freshet.v1.ReserveResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -24,11 +24,11 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1'
   _globals['_RESERVEREQUEST']._serialized_start=70
-  _globals['_RESERVEREQUEST']._serialized_end=286
-  _globals['_RESERVERESPONSE']._serialized_start=289
-  _globals['_RESERVERESPONSE']._serialized_end=432
-  _globals['_LOADSTATUS']._serialized_start=435
-  _globals['_LOADSTATUS']._serialized_end=590
-  _globals['_BULKSERVICE']._serialized_start=592
-  _globals['_BULKSERVICE']._serialized_end=673
+  _globals['_RESERVEREQUEST']._serialized_end=354
+  _globals['_RESERVERESPONSE']._serialized_start=357
+  _globals['_RESERVERESPONSE']._serialized_end=500
+  _globals['_LOADSTATUS']._serialized_start=503
+  _globals['_LOADSTATUS']._serialized_end=658
+  _globals['_BULKSERVICE']._serialized_start=660
+  _globals['_BULKSERVICE']._serialized_end=741
 # @@protoc_insertion_point(module_scope)

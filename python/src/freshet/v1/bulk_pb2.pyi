@@ -6,7 +6,7 @@ from typing import ClassVar as _ClassVar, Mapping as _Mapping, Optional as _Opti
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class ReserveRequest(_message.Message):
-    __slots__ = ("load", "name", "rows", "row_bytes", "progress", "finished", "table", "training", "bytes_granted")
+    __slots__ = ("load", "name", "rows", "row_bytes", "progress", "finished", "table", "training", "bytes_granted", "bytes_granted_while_held")
     LOAD_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
@@ -16,6 +16,7 @@ class ReserveRequest(_message.Message):
     TABLE_FIELD_NUMBER: _ClassVar[int]
     TRAINING_FIELD_NUMBER: _ClassVar[int]
     BYTES_GRANTED_FIELD_NUMBER: _ClassVar[int]
+    BYTES_GRANTED_WHILE_HELD_FIELD_NUMBER: _ClassVar[int]
     load: int
     name: str
     rows: int
@@ -25,7 +26,8 @@ class ReserveRequest(_message.Message):
     table: str
     training: bool
     bytes_granted: int
-    def __init__(self, load: _Optional[int] = ..., name: _Optional[str] = ..., rows: _Optional[int] = ..., row_bytes: _Optional[int] = ..., progress: _Optional[float] = ..., finished: bool = ..., table: _Optional[str] = ..., training: bool = ..., bytes_granted: _Optional[int] = ...) -> None: ...
+    bytes_granted_while_held: int
+    def __init__(self, load: _Optional[int] = ..., name: _Optional[str] = ..., rows: _Optional[int] = ..., row_bytes: _Optional[int] = ..., progress: _Optional[float] = ..., finished: bool = ..., table: _Optional[str] = ..., training: bool = ..., bytes_granted: _Optional[int] = ..., bytes_granted_while_held: _Optional[int] = ...) -> None: ...
 
 class ReserveResponse(_message.Message):
     __slots__ = ("rows", "retry_after", "paced_by", "live", "stalled", "bytes")
