@@ -424,7 +424,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 563: [The record of a live rollback makes good exports count as partial](563-rollback-spoils-good-exports.md)
 - 564: [Any import ends the record of a release that was taken back](564-any-import-ends-a-void.md)
 - 565: [A Ranker's search of a large vocabulary stops its calls](565-search-stops-a-rankers-calls.md)
-- 566: [An import that was held back briefly waits a bound beside an unheard region](566-held-import-waits-a-bound.md) (open)
+- 566: [An import that was held back briefly waits a bound beside an unheard region](566-held-import-waits-a-bound.md)
 - 567: [A restart in another time namespace passes for a step of the clocks](567-time-namespace-passes-for-a-step.md)
 - 568: [A rescue loses a finished rollback of a release that has since been left](568-rescue-loses-a-finished-rollback.md)
 - 569: [A new cluster that imports a partial `base` before it creates a release takes it for whole](569-partial-base-imported-first.md)
@@ -570,6 +570,14 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1443: [A forced rollback left an emptied table whole](1443-rollback-leaves-an-empty-table-whole.md)
 - 1444: [`reopen` passed a table with `retired: true` that the origin had lost](1444-reopen-passes-a-retired-table.md)
 - 1450: [After a restore, a returning region made live a release that nobody had promoted](1450-late-region-promotes-a-namesake.md)
+- 1440: [An export that overlapped a release's retirement exited 0 with an empty model](1440-export-across-a-retirement.md)
+- 1441: [`export --at` recorded the releases that were live now](1441-export-at-records-todays-release.md)
+- 1445: [A salvage ignored its export's word that a table was half loaded](1445-salvage-with-a-half-loaded-export.md)
+- 1447: [An `export --at` that took longer than `origin.history` failed for good](1447-long-export-outlives-its-history.md)
+- 1448: [A salvage read all its folders once for each table](1448-salvage-reads-once-for-each-table.md)
+- 1449: [An export listed a retired `base` as empty, and its import emptied another cluster's](1449-export-lists-a-retired-base.md)
+- 1452: [An import that was refused for its tower's layout left all its tables open](1452-refused-import-leaves-tables-open.md)
+- 1481: [After a restore, the retired and empty first release could be promoted](1481-empty-first-release-is-promoted.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
