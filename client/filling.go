@@ -23,13 +23,15 @@ type FillingOptions struct {
 	Tables []string
 	// Parts trainers together have all of each table, and this is number Part of them, from 0. Zero parts stand for one.
 	Part, Parts int
+	// Plan is a hash of which rows each part has. Give it if a restart may divide them otherwise among as many parts.
+	Plan uint64
 }
 
 // BeginFilling opens a trainer's tables. Call it before publishing their first rows, and again after each restart.
 func (o *Origin) BeginFilling(ctx context.Context, options FillingOptions) (*Filling, error) {
 	record := &freshetv1.RecordLoadRequest{Trainer: true, Writer: options.Writer, Tables: options.Tables, Details: map[string]*freshetv1.LoadedTable{}}
 	for _, table := range options.Tables {
-		record.Details[table] = &freshetv1.LoadedTable{Part: uint32(options.Part), Parts: uint32(max(options.Parts, 1))}
+		record.Details[table] = &freshetv1.LoadedTable{Part: uint32(options.Part), Parts: uint32(max(options.Parts, 1)), Plan: options.Plan}
 	}
 	if err := o.RecordLoad(ctx, record); err != nil {
 		return nil, fmt.Errorf("open the tables: %w", err)

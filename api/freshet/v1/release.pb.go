@@ -450,9 +450,13 @@ type LoadedTable struct {
 	// For a trainer's beginning: it becomes Receipt.run, if the table has none.
 	Run uint64 `protobuf:"fixed64,6,opt,name=run,proto3" json:"run,omitempty"`
 	// It does so in any case, since the trainer's weights replace another run's.
-	ReplacesRun   bool `protobuf:"varint,7,opt,name=replaces_run,json=replacesRun,proto3" json:"replaces_run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplacesRun bool `protobuf:"varint,7,opt,name=replaces_run,json=replacesRun,proto3" json:"replaces_run,omitempty"`
+	// For a trainer: a hash of how the table's rows are divided among the parts. Parts add up only if they give the same.
+	Plan uint64 `protobuf:"fixed64,8,opt,name=plan,proto3" json:"plan,omitempty"`
+	// For a trainer: its rows will not name their release, so its beginning is refused unless that release is live.
+	NamesNoRelease bool `protobuf:"varint,9,opt,name=names_no_release,json=namesNoRelease,proto3" json:"names_no_release,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LoadedTable) Reset() {
@@ -523,6 +527,20 @@ func (x *LoadedTable) GetRun() uint64 {
 func (x *LoadedTable) GetReplacesRun() bool {
 	if x != nil {
 		return x.ReplacesRun
+	}
+	return false
+}
+
+func (x *LoadedTable) GetPlan() uint64 {
+	if x != nil {
+		return x.Plan
+	}
+	return 0
+}
+
+func (x *LoadedTable) GetNamesNoRelease() bool {
+	if x != nil {
+		return x.NamesNoRelease
 	}
 	return false
 }
@@ -1746,14 +1764,16 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\breplaces\x18\v \x01(\bR\breplaces\x1aS\n" +
 	"\fDetailsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.freshet.v1.LoadedTableR\x05value:\x028\x01\"\xc1\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.freshet.v1.LoadedTableR\x05value:\x028\x01\"\xff\x02\n" +
 	"\vLoadedTable\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x02 \x01(\rR\x05parts\x12\x18\n" +
 	"\aoptions\x18\x03 \x01(\fR\aoptions\x129\n" +
 	"\aoutcome\x18\x04 \x01(\x0e2\x1f.freshet.v1.LoadedTable.OutcomeR\aoutcome\x12\x10\n" +
 	"\x03run\x18\x06 \x01(\x06R\x03run\x12!\n" +
-	"\freplaces_run\x18\a \x01(\bR\vreplacesRun\"x\n" +
+	"\freplaces_run\x18\a \x01(\bR\vreplacesRun\x12\x12\n" +
+	"\x04plan\x18\b \x01(\x06R\x04plan\x12(\n" +
+	"\x10names_no_release\x18\t \x01(\bR\x0enamesNoRelease\"x\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OUTCOME_ONLY_THESE\x10\x01\x12\x14\n" +

@@ -202,6 +202,9 @@ func (step *loadStep) check(known *catalog.Catalog) error {
 		return refusal("nothing was changed: %v", err)
 	}
 	for _, name := range step.tables {
+		if step.details[name].GetNamesNoRelease() && known.HasReleases() && !known.IsLive(catalog.ReleaseOf(name)) {
+			return refusal("%v", errNoReleaseGiven(known, name))
+		}
 		if table := known.Tables[name]; step.leavesRowsOut(known, name) && known.TableState(table) == catalog.FirstLoad {
 			reason := "it has no receipt"
 			if loads := known.LoadsOf(table); len(loads) > 0 {
@@ -293,7 +296,7 @@ func trainerSteps(known *catalog.Catalog, steps []*loadStep) (all []ledger.Train
 				continue
 			}
 			given := step.details[name]
-			next := ledger.TrainerStep{Table: table, Part: int(given.GetPart()), Parts: int(given.GetParts()), Finished: step.finished}
+			next := ledger.TrainerStep{Table: table, Part: int(given.GetPart()), Parts: int(given.GetParts()), Plan: given.GetPlan(), Finished: step.finished}
 			if next.Parts == 0 {
 				next.Writer = xxh3.HashString(step.writer)
 			}

@@ -155,6 +155,9 @@ func TestTrainersHaveFinishedOnlyOnceEveryPartHas(t *testing.T) {
 		{TrainerStep{Part: 1, Parts: 2, Finished: true}, true},
 		{TrainerStep{Part: 1, Parts: 2, Forget: ForgetAll}, false},
 		{TrainerStep{Part: 1, Parts: 2, Finished: true}, false},
+		{TrainerStep{Part: 0, Parts: 2, Plan: 9}, false}, // the job starts again, and its parts have other rows
+		{TrainerStep{Part: 0, Parts: 2, Plan: 9, Finished: true}, false},
+		{TrainerStep{Part: 1, Parts: 2, Plan: 9, Finished: true}, true},
 	} {
 		c.step.Table = table
 		f.mustApply(TrainersEntry([]TrainerStep{c.step}), nil)

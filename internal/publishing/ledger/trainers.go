@@ -21,6 +21,8 @@ type TrainerStep struct {
 	Part, Parts int    `json:",omitzero"`
 	Writer      uint64 `json:",omitzero"`
 	Finished    bool   `json:",omitzero"`
+	// Plan stands for how the table is divided among the parts.
+	Plan uint64 `json:",omitzero"`
 	// Forget says what is void of the earlier steps.
 	Forget Forget `json:",omitzero"`
 	// Proofs, unless empty, makes this a step that has only a Table besides (checkpoints.go).
@@ -42,7 +44,8 @@ const (
 
 // trainers is the record of one table. Its slices and its map are only ever replaced.
 type trainers struct {
-	Parts int `json:",omitzero"`
+	Parts int    `json:",omitzero"`
+	Plan  uint64 `json:",omitzero"`
 	// Unfinished has a bit for each part whose last step is not an end.
 	Unfinished []byte `json:",omitempty"`
 	// Writers are the unfinished trainers that have named no part.
@@ -98,8 +101,8 @@ func (t trainers) after(step TrainerStep) trainers {
 		}
 		return t
 	}
-	if step.Parts != t.Parts {
-		t.Parts, t.Unfinished = step.Parts, nil
+	if step.Parts != t.Parts || step.Plan != t.Plan { // the parts that have finished were others
+		t.Parts, t.Plan, t.Unfinished = step.Parts, step.Plan, nil
 	}
 	t.Unfinished = slices.Clone(t.Unfinished)
 	if len(t.Unfinished) == 0 {

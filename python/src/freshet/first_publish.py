@@ -24,6 +24,8 @@ class Share(NamedTuple):
     check_options: Callable[[OriginReader, Mapping[str, bytes]], None]
     rank: int = 0
     ranks: int = 1
+    #: For each sharded table, a hash of which rows each rank has.
+    plans: Mapping[str, int] = {}
 
 
 class FirstPublish:
@@ -39,7 +41,7 @@ class FirstPublish:
         self._without_rows: list[str] = []  # the tables that hosts need not wait for
         self._began = 0  # the revision as of attach
         self._options: dict[str, bytes] = {}  # by table, as this mirror has recorded them
-        self._runs: dict[str, LoadedTable] = {}  # by table, what its beginning says of its run
+        self._beginnings: dict[str, LoadedTable] = {}  # by table, what only its beginning says
 
     @property
     def is_open(self) -> bool:
@@ -56,17 +58,19 @@ class FirstPublish:
         new = draw_name()
         for table in self._tables:
             run = new if table in anew else self._found[table].run or new
-            self._runs[table] = LoadedTable(run=run, replaces_run=table in anew and self._share.rank == 0)
-        return {table: each.run for table, each in self._runs.items()}
+            self._beginnings[table] = LoadedTable(run=run, replaces_run=table in anew and self._share.rank == 0)
+        return {table: each.run for table, each in self._beginnings.items()}
 
-    def begin(self, *, with_rows: bool) -> None:
-        """Opens the tables.
+    def begin(self, *, with_rows: bool, began_live: bool) -> None:
+        """Opens the tables. began_live says that their release was live when the publisher was opened.
 
         Unless it is with_rows, the embeddings' rows wait until they change, and hosts answer from those tables at once.
         Such a mirror makes up for no unfinished load, so the origin refuses it a table whose first load is unfinished.
         They always answer from a dense table: its one row is whole or is not found.
         """
         self._without_rows = [table.name for table in self._share.tables if table.dense or not with_rows]
+        for table in self._share.tables:
+            self._beginnings[table.name].names_no_release = table.by_default and not began_live
         self._open = self._open_tables(self._tables)
         self._began = self._open.began
 
@@ -93,9 +97,11 @@ class FirstPublish:
 
     def _open_tables(self, tables: list[str]) -> RecordLoadRequest:
         share = self._share
-        details = {table: LoadedTable(part=share.rank, parts=share.ranks) for table in tables}
+        details = {
+            table: LoadedTable(part=share.rank, parts=share.ranks, plan=share.plans.get(table)) for table in tables
+        }
         for table in tables:
-            details[table].MergeFrom(self._runs.pop(table, LoadedTable()))
+            details[table].MergeFrom(self._beginnings.pop(table, LoadedTable()))
         request = RecordLoadRequest(
             name=self._writer,
             writer=self._writer,

@@ -89,6 +89,9 @@ class Description(Protocol):
     def has_changed(self) -> bool:
         """Whether it says something else than when it was last published."""
 
+    def check(self, publisher: Publisher, withdrawn: threading.Event) -> None:
+        """Raises ValueError if the table has another for as many weights."""
+
     def publish(
         self,
         publisher: Publisher,
@@ -368,6 +371,8 @@ class Sender:
 
     def _run(self) -> None:
         try:
+            for tower in self._towers:
+                tower.description.check(self._publisher, self.closed)
             deletes = [batch for queue in self._embeddings for batch in self._survey(queue.changes)]
             with self._changed:
                 self.surveyed = True
@@ -384,7 +389,7 @@ class Sender:
         """Nothing that attach refuses may come after this, or it would leave the tables open."""
         if self._embeddings:
             self.load.begin()
-        self.first_publish.begin(with_rows=self._options.initial)
+        self.first_publish.begin(with_rows=self._options.initial, began_live=self._publisher._began_live)
         self._proofs.start(names_the_runs=self._rank == 0)
         with self._changed:
             self.has_begun = True

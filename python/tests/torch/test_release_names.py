@@ -37,8 +37,10 @@ def test_after_a_switch_a_new_trainer_must_name_its_release(eventually):
                     items.weight.fill_(1)
 
             with Publisher(cluster.origin_addresses, "new") as new:
+                before = new._origin(lambda: True).list_receipts(["items"])
                 with pytest.raises(FreshetError, match="given no release"), attach(new)[1] as mirror:
                     mirror.flush()
+                assert new._origin(lambda: True).list_receipts(["items"]) == before  # An open table blocks a promotion.
                 with pytest.raises(FreshetError, match="given no release"):
                     new.delete("items", [0])
                 new.delete("items@base", [4])

@@ -531,3 +531,12 @@ def test_an_unnamed_copy_lets_in_no_other_run_of_its_seed(publisher):
     live.train_for(20)
     freshet.torch.attach(publisher, [], copy.deepcopy(live.modules_by_table), other_run="replace").close()
     restarted_from(publisher, other.state_dict()).expect_refusal()
+
+
+def test_a_tower_with_other_names_is_refused_before_its_tables_are_opened(publisher):
+    trainer = Trainer(publisher, 1)
+    trainer.run(other_run="replace")
+    before = publisher._origin(lambda: True).list_receipts(["exact", "tower"])
+    trainer.modules_by_table["tower"] = nn.ModuleDict(dict(zip("abc", trainer.tower, strict=True)))
+    trainer.expect_refusal("other names or shapes")
+    assert publisher._origin(lambda: True).list_receipts(["exact", "tower"]) == before

@@ -10,6 +10,7 @@ from torchrec_accepted import BY_ROW, NAMES, Case, output_of, shard
 
 import freshet.torchrec
 from freshet.torch.record import check_unchanged
+from freshet.v1.release_pb2 import Receipt
 
 TABLES = {name: name for name in NAMES}
 CASES = [Case(("rank 0", "row")), Case(("column", "copied")), Case(BY_ROW, raw_ids=True)]
@@ -63,6 +64,16 @@ def restart(publisher, case, patches):
         freshet.torchrec.attach(publisher, warmed_up, TABLES, extra_rows="delete")
 
 
+def change_the_plan(publisher):
+    """The parts of the earlier plan are other rows, so they do not add up with a part of this one."""
+    model = new_model(CASES[0], 1)
+    for rank, state in (1, Receipt.STATE_OPEN), (0, Receipt.STATE_WHOLE):
+        if rank == dist.get_rank():
+            freshet.torchrec.attach(publisher, model, TABLES, extra_rows="delete", other_run="replace").close()
+            assert publisher._origin(lambda: True).list_receipts([NAMES[0]])[NAMES[0]].state == state
+        dist.barrier()
+
+
 def refuse_pending_decay(publisher):
     model = shard(
         Case(BY_ROW, optimizer="EXACT_ROWWISE_ADAGRAD"),
@@ -80,6 +91,7 @@ def main(rank, folder, *origins):
         for case in CASES:
             with pytest.MonkeyPatch.context() as patches:
                 restart(publisher, case, patches)
+        change_the_plan(publisher)
         refuse_pending_decay(publisher)
     dist.destroy_process_group()
 

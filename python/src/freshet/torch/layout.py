@@ -226,6 +226,9 @@ class LayoutRow:
     def has_changed(self) -> bool:
         return self._trained_with() != self._recorded
 
+    def check(self, publisher: Publisher, withdrawn: threading.Event) -> None:
+        self._longer_list(publisher, withdrawn)
+
     def publish(
         self,
         publisher: Publisher,

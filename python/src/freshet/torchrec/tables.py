@@ -4,6 +4,7 @@ import dataclasses
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
+import xxhash
 from torch import nn
 from torchrec.distributed import DistributedModelParallel
 from torchrec.distributed.embedding import ShardedEmbeddingCollection
@@ -77,6 +78,11 @@ class ShardedTable:
 
     def lineage_of(self, rows: Matrix) -> ModuleLineage:
         return ModuleLineage(rows.table, self._module, rows.tensors, rows.first_id)
+
+    def hash_of_plan(self) -> int:
+        """It is the same on all ranks, and differs if any rank would publish other rows."""
+        shards = [(each.shard_offsets, each.shard_sizes) for each in getattr(self._plan.sharding_spec, "shards", [])]
+        return xxhash.xxh3_64_intdigest(repr((self._plan.sharding_type, self._plan.ranks, shards)).encode())
 
     def facts(self, *, any_column_order: bool = False) -> Facts:
         managers = self._managed._managed_collision_collection._managed_collision_modules if self._managed else None

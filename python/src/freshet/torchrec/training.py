@@ -116,11 +116,13 @@ def _mirror_sharded(
         )
     tables, shards, by_column, towers = [], [], [], []
     trained_with: dict[str, Facts] = {}
+    plans: dict[str, int] = {}
     kernel_for = functools.cache(Kernel)
     for table, source in sources.items():
         if isinstance(source, str):
             tables.append(ShardedTable(model, source))
             trained_with[table.name.partition("@")[0]] = tables[-1].facts(any_column_order=any_column_order)
+            plans[table.name] = tables[-1].hash_of_plan()
             own = tables[-1].shards(table, model._env.rank, kernel_for)
             if tables[-1].is_by_column:
                 by_column.append(ColumnTable(table, own, host_group(model._env.process_group)))
@@ -147,6 +149,7 @@ def _mirror_sharded(
         functools.partial(check_options, trained_with, list(sources), publisher._partitions),
         model._env.rank,
         model._env.world_size,
+        plans,
     )
     return ShardedMirror(publisher, tables, shards, by_column, towers, share, options)
 

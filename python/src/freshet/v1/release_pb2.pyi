@@ -70,7 +70,7 @@ class RecordLoadRequest(_message.Message):
     def __init__(self, name: _Optional[str] = ..., tables: _Optional[_Iterable[str]] = ..., finished: bool = ..., without_rows: _Optional[_Iterable[str]] = ..., trainer: bool = ..., writer: _Optional[str] = ..., ids: _Optional[int] = ..., details: _Optional[_Mapping[str, LoadedTable]] = ..., began: _Optional[int] = ..., epoch: _Optional[int] = ..., replaces: bool = ...) -> None: ...
 
 class LoadedTable(_message.Message):
-    __slots__ = ("part", "parts", "options", "outcome", "run", "replaces_run")
+    __slots__ = ("part", "parts", "options", "outcome", "run", "replaces_run", "plan", "names_no_release")
     class Outcome(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         OUTCOME_UNSPECIFIED: _ClassVar[LoadedTable.Outcome]
@@ -89,13 +89,17 @@ class LoadedTable(_message.Message):
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
     RUN_FIELD_NUMBER: _ClassVar[int]
     REPLACES_RUN_FIELD_NUMBER: _ClassVar[int]
+    PLAN_FIELD_NUMBER: _ClassVar[int]
+    NAMES_NO_RELEASE_FIELD_NUMBER: _ClassVar[int]
     part: int
     parts: int
     options: bytes
     outcome: LoadedTable.Outcome
     run: int
     replaces_run: bool
-    def __init__(self, part: _Optional[int] = ..., parts: _Optional[int] = ..., options: _Optional[bytes] = ..., outcome: _Optional[_Union[LoadedTable.Outcome, str]] = ..., run: _Optional[int] = ..., replaces_run: bool = ...) -> None: ...
+    plan: int
+    names_no_release: bool
+    def __init__(self, part: _Optional[int] = ..., parts: _Optional[int] = ..., options: _Optional[bytes] = ..., outcome: _Optional[_Union[LoadedTable.Outcome, str]] = ..., run: _Optional[int] = ..., replaces_run: bool = ..., plan: _Optional[int] = ..., names_no_release: bool = ...) -> None: ...
 
 class RecordProofsRequest(_message.Message):
     __slots__ = ("tables",)
