@@ -13,8 +13,8 @@ Models that tested the adapters then made it err both ways. Five restarts replac
 
 - **The name** lies in the table's receipt, with its last eight changes. So a rollback takes it back with the rows, and the regions hand it to a restored origin. An import ends it. `other_run="replace"`, and a first attach to empty tables, draw a new one whatever was loaded.
 - **Digests** lie in group 0's log, each mixed with its run's name. The mirror takes one whenever a mirrored module gives a `state_dict` or is pickled, and when it stops, since a trainer may save afterwards. A thread of its own sends them.
-- **Weights that are as they were at `attach` get no digest,** since a seed draws them again. A table that is still frozen would then spoil a sound checkpoint, so it gets the digest of the whole model, provided that some other table has changed.
-- **A fork gets a new name.** A module that is saved with no mirror names the run only if it is as the last mirror left it. Otherwise it draws a name. If that very module is attached later, the name joins the run's proofs. That keeps the daily job working which loads, trains, saves and only then attaches.
+- **Weights that are as they were at `attach` get no digest,** since a seed draws them again. A table that is still frozen would then spoil a sound checkpoint, so it gets the digest of the whole model, provided that some other table has changed. A checkpoint of the weights with which a run begins does not name it either.
+- **A fork gets a new name.** A module that is saved with no mirror names the run only if it is as the last mirror left it. Otherwise it draws a name. If that very module is attached later with a proof, or its mirror changes nothing, the name joins the run's proofs. That keeps the daily job working which loads, trains, saves and only then attaches.
 
 ## Options
 
@@ -32,7 +32,14 @@ Only the last was built.
 
 The first digest was a sum of products in 64-bit integers, so that it could run on the weights' device. On one busy core it took 300 MB a second by the clock. XXH3 of a copy takes 10 GB a second of CPU time, and is shorter, so it replaced that before anything was stored. On a GPU it costs one transfer to the host, which was not measured.
 
+The first version (`f2feda45`) let a run name the checkpoints of its first weights. A program that keeps an `init.pt`, and falls back on it, would then have replaced its model, which the old rule had prevented.
+
 An [earlier argument](no-rule-by-behaviour.md#a-checkpoint-of-another-run) said that no record at the origin can help. It assumed that a checkpoint which was trained with no mirror must be accepted by another process. Giving that up is the price of this rule.
+
+## What was tried on it
+
+Of 29 ordinary training programs, with Lightning, Accelerate, Hugging Face's trainer, DDP, FSDP and TorchRec among them, 28 ran and resumed unchanged.
+The other had FSDP ignore the mirrored modules, and never averaged their gradients. Its two ranks trained different models, and its distributed checkpoint had one rank's embedding with the other's tower. `attach` refuses that, and accepts the program once it averages them.
 
 ## What it costs
 
@@ -40,5 +47,5 @@ An [earlier argument](no-rule-by-behaviour.md#a-checkpoint-of-another-run) said 
 - `attach` waits for the origin's answer, where it used to go on after 5 s. Without a name or a digest, as after an import, it reads the origin's rows once more.
 - These sound restarts need `other_run="replace"` once: from a checkpoint of an earlier Freshet; from the weights with which the run began, if it has saved none since; from a fork; in a new cluster. So does one from a format without names, if it is loaded into other shards, was rounded or edited, or its digest was lost in an outage or a restore.
 - The tables share 32,768 digests, and each keeps at least 256. A loop that takes a `state_dict` at each step pushes older checkpoints out.
-- An untrained checkpoint that the run itself has saved with its name is now accepted. It is the run's own.
+- A model whose mirror has closed with no change looks like one that was trained beforehand. So its named checkpoint is accepted, even if it is untrained.
 - The catalog has a new field, and group 0's entry for trainers too. The older records are still replayed, so that members agree on their digests, but nothing consults them.

@@ -389,11 +389,12 @@ class Mirror:
         first_publish = self._sender.first_publish
         with self._reading(list(self._embeddings)):
             receipts = first_publish.look(self._proofs.claims())
-            anew = list(self._tables)
-            if self._options.other_run == "refuse":
-                empty = self._check_descent({table: set(receipt.proven) for table, receipt in receipts.items()})
-                anew = [] if self._is_sharded else empty  # Other ranks may have proofs.
-        self._hooks.enter_context(self._proofs.following(first_publish.choose_runs(anew)))
+            replaces = self._options.other_run == "replace"
+            proven = {table: set(() if replaces else receipt.proven) for table, receipt in receipts.items()}
+            empty = [] if replaces else self._check_descent(proven)
+        # Only a mirror that is alone knows that no rank has a proof for an empty table.
+        anew = list(self._tables) if replaces else [] if self._is_sharded else empty
+        self._hooks.enter_context(self._proofs.following(first_publish.choose_runs(anew), proven))
 
     def _check_descent(self, proven: Mapping[str, Set[int]]) -> list[str]:
         """Returns the tables that have no proof, and need none because the origin has no rows of them."""

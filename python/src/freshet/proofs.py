@@ -2,7 +2,8 @@
 
 Most formats keep only tensors, so the proof is a digest of the weights. A thread of its own sends it, and saving never
 waits for the origin. Weights that are as they were at attach are no proof, since a fixed seed may draw them again.
-They count only as part of a whole model that has changed.
+They count only as part of a whole model that has changed. If they had no proof at attach, they are those with which
+the run begins, and a checkpoint of them does not name it either.
 """
 
 import contextlib
@@ -49,6 +50,7 @@ class Proofs:
         self._at_attach: dict[Lineage, int] = {}
         self._saved: dict[Lineage, int] = {}  # the digests of a checkpoint of which only a part has been seen
         self._runs: Mapping[str, int] = {}
+        self._first: Collection[Lineage] = ()  # those that had no proof at attach
         self._unsent: queue.SimpleQueue[tuple[str, int] | None] = queue.SimpleQueue()  # None ends them.
         self._thread: threading.Thread | None = None
 
@@ -64,19 +66,20 @@ class Proofs:
         return [not is_checkpoint and names.isdisjoint(proven) for names in lineage.names()]
 
     @contextlib.contextmanager
-    def following(self, runs: Mapping[str, int]) -> Iterator[None]:
+    def following(self, runs: Mapping[str, int], proven: Mapping[str, Collection[int]]) -> Iterator[None]:
         """Notes each checkpoint, and the last weights, which the trainer may save later. runs has each table's."""
         self._runs = runs
+        self._first = {each for each in self._lineages if any(self.unproven(each, proven[each.table.name]))}
+        own_names = [(each, name) for each in self._lineages for name in each.own_names()]
         with contextlib.ExitStack() as stack:
-            for lineage in self._lineages:
-                name = lineage.table.name
-                stack.enter_context(lineage.joined(runs[name], functools.partial(self._note_save, lineage)))
-                for own in lineage.own_names():
-                    self._unsent.put((name, own))
+            for each in self._lineages:
+                stack.enter_context(each.joined(runs[each.table.name], functools.partial(self._note_save, each)))
+            self._send((each, name) for each, name in own_names if each not in self._first)
             yield
             self._saved = {}
-            for lineage in self._lineages:
-                self._note_save(lineage)
+            changed = [each for each in self._lineages if self._note_digest(each) != self._at_attach[each]]
+            if not changed:  # The model was trained beforehand, and the next job goes on from its checkpoint.
+                self._send(own_names)
 
     def start(self, *, names_the_runs: bool) -> None:
         """The origin has given the tables their runs. Only for rank 0 are those sure to be this trainer's."""
@@ -90,17 +93,26 @@ class Proofs:
             self._thread.join(max(deadline - time.monotonic(), 0))
         self._stopped.set()
 
-    def _note_save(self, lineage: Lineage) -> None:
-        if self._owner.is_elsewhere():
-            return
+    def _note_save(self, lineage: Lineage) -> bool:
+        """Reports whether the checkpoint may name the run."""
+        if self._owner.is_elsewhere():  # A child that was forked to save must not touch the device.
+            return True
+        return self._note_digest(lineage) != self._at_attach[lineage] or lineage not in self._first
+
+    def _note_digest(self, lineage: Lineage) -> int:
         self._saved[lineage] = digest = lineage.digest()
         if digest != self._at_attach[lineage]:
-            self._unsent.put((lineage.table.name, digest))
+            self._send([(lineage, digest)])
         if len(self._saved) == len(self._lineages):
             whole, self._saved = self._saved, {}
             unchanged = [each for each in whole if whole[each] == self._at_attach[each]]
-            for each in unchanged if len(unchanged) < len(whole) else []:
-                self._unsent.put((each.table.name, _joint(whole)))
+            if len(unchanged) < len(whole):
+                self._send(zip(unchanged, itertools.repeat(_joint(whole))))
+        return digest
+
+    def _send(self, proofs: Iterable[tuple[Lineage, int]]) -> None:
+        for lineage, proof in proofs:
+            self._unsent.put((lineage.table.name, proof))
 
     def _run(self, names_the_runs: bool) -> None:
         try:

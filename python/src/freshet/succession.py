@@ -39,8 +39,8 @@ class Lineage(Protocol):
     def own_names(self) -> Set[int]:
         """Those under which it has been saved with no mirror, since it was last loaded."""
 
-    def joined(self, run: int, on_save: Callable[[], None]) -> AbstractContextManager[None]:
-        """Inside, its weights are that run's, whatever it loads."""
+    def joined(self, run: int, on_save: Callable[[], bool]) -> AbstractContextManager[None]:
+        """Inside, its weights are that run's, whatever it loads. on_save says whether a checkpoint may name the run."""
 
 
 class Part(NamedTuple):

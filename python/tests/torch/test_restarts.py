@@ -353,12 +353,23 @@ def test_a_checkpoint_that_names_no_run_joins_the_clusters(publisher):
     assert later._metadata == own._metadata
 
 
-def test_a_checkpoint_from_before_the_first_mirror_is_of_its_run(publisher):
+@pytest.mark.parametrize("when", ["before", "under"])
+def test_the_first_weights_are_refused_though_the_run_has_saved_them_itself(publisher, when):
     trainer = Trainer(publisher, 1)
-    trainer.train_for(10)
-    before = through_a_file(trainer.state_dict())
+    checkpoints = {"before": through_a_file(trainer.state_dict())}
+    with freshet.torch.attach(publisher, trainer.optimizer, trainer.modules_by_table, other_run="replace"):
+        checkpoints["under"] = through_a_file(trainer.state_dict())
+        trainer.train_for(5)
+    restarted_from(publisher, checkpoints[when]).expect_refusal()
+
+
+def test_a_checkpoint_from_between_two_mirrors_is_of_their_run(publisher):
+    trainer = Trainer(publisher, 1)
     trainer.run(5, other_run="replace")
-    restarted_from(publisher, before).run()
+    trainer.train_for(5)
+    between = through_a_file(trainer.state_dict())
+    trainer.run(5)
+    restarted_from(publisher, between).run()
 
 
 def test_a_job_may_load_train_and_save_before_it_attaches(publisher):

@@ -30,8 +30,8 @@ class _Mark:
 
     #: By parameter, the runs that it descends from.
     names: dict[str, Set[int]] = field(default_factory=dict)
-    #: The run of each open mirror, by what it calls at a save.
-    mirrors: dict[Callable[[], None], int] = field(default_factory=dict)
+    #: The run of each open mirror, by the function that hears a save, and says whether it may name that run.
+    mirrors: dict[Callable[[], bool], int] = field(default_factory=dict)
     #: The run of the last mirror, and the digests with which that left the parameters.
     left: tuple[int, list[int]] | None = None
     #: Its name as a fork, since it was last loaded.
@@ -81,15 +81,18 @@ class ModuleLineage:
         return {name for part in self._modules if (name := _mark_of(part).own_name)}
 
     @contextlib.contextmanager
-    def joined(self, run: int, on_save: Callable[[], None]) -> Iterator[None]:
+    def joined(self, run: int, on_save: Callable[[], bool]) -> Iterator[None]:
         saved: set[int] = set()
+        may_name = False
 
-        def hear(module: int) -> None:
+        def hear(module: int) -> bool:
             """A tower's layers are saved one after another, and one digest serves them all."""
+            nonlocal may_name
             if not saved or module in saved:
                 saved.clear()
-                on_save()
+                may_name = on_save()
             saved.add(module)
+            return may_name
 
         listeners = [(part, functools.partial(hear, id(part))) for part in self._modules]
         for (part, name), names in zip(self._homes, self.names(), strict=True):
@@ -105,16 +108,14 @@ class ModuleLineage:
                 mark.left = (run, list(filter(None, digests))) if all(digests) else None
 
 
-def _tell_mirrors(module: nn.Module) -> None:
-    if mark := _marks.get(id(module)):
-        for listener in list(mark.mirrors):
-            listener()
+def _tell_mirrors(module: nn.Module) -> list[int]:
+    """Returns the runs that its checkpoint may name."""
+    mark = _marks.get(id(module))
+    return [run for hear, run in list(mark.mirrors.items()) if hear()] if mark else []
 
 
-def _names_of_checkpoint(module: nn.Module) -> list[int]:
+def _names_with_no_mirror(module: nn.Module) -> list[int]:
     mark = _mark_of(module)
-    if mark.mirrors:
-        return list(mark.mirrors.values())
     if mark.left and mark.left[1] == list(map(digest_of, _parameters_of(module).values())):
         return [mark.left[0]]
     mark.left, mark.own_name = None, mark.own_name or draw_name()
@@ -140,11 +141,11 @@ def _listen() -> None:
         save(module, destination, prefix, *args, **kwargs)
         if torch.compiler.is_compiling():
             return
-        _tell_mirrors(module)
-        metadata = getattr(destination, "_metadata", {}).get(prefix[:-1])
+        names, metadata = _tell_mirrors(module), getattr(destination, "_metadata", {}).get(prefix[:-1])
         if metadata is not None and _parameters_of(module):
-            metadata[_KEY] = _names_of_checkpoint(module)
-            _mark_of(module).written.update(metadata[_KEY])
+            mark = _mark_of(module)
+            metadata[_KEY] = names if mark.mirrors else _names_with_no_mirror(module)
+            mark.written.update(metadata[_KEY])
 
     @functools.wraps(load)
     def heard_load(
