@@ -104,6 +104,7 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 			{origin, "v1.WriterService/ReportMirror", "trainer operator"},
 			{origin, "v1.BulkService/Reserve", "trainer operator origin"},
 			{origin, "v1.ReleaseService/RecordLoad", "trainer operator origin"},
+			{origin, "v1.ReleaseService/RecordProofs", "trainer operator"},
 			{origin, "v1.ReleaseService/ListReceipts", "trainer operator origin"},
 			{origin, "v1.ReleaseService/FindTerm", "origin"},
 			{origin, "v1.ReleaseService/RecordRescue", "origin"},

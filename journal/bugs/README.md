@@ -564,6 +564,8 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1263: [A removed region's relays took `egress` over its budget](1263-removed-region-passes-the-egress.md)
 - 1281: [Dense layers took hosts and relays far past their memory limit](1281-layers-pass-the-memory-limit.md)
 - 1292: [With uneven groups, ids were refused from 59% of the capacity](1292-uneven-groups-fill-early.md)
+- 1422: [Restarted ranks ended a first load early, and hosts answered "not found" for most of the table](1422-restarted-ranks-end-a-first-load-early.md)
+- 1425: [A trainer whose every row was refused left its tables open, and so blocked the way back to the old release](1425-refused-trainer-blocks-the-way-back.md)
 - 1429: [A `Ranker` served a release that had an extra table](1429-ranker-serves-an-extra-table.md) (fixed in part)
 - 1430: [Layers in a plain dict or list were served untrained](1430-layers-in-a-plain-dict.md)
 - 1442: [After a restore, a returning region retired the live release](1442-late-region-retires-the-live-release.md)
