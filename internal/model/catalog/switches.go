@@ -40,6 +40,8 @@ type Switch struct {
 	Was string `json:",omitzero"`
 	// Next, if set, is to become live once the region has all of it.
 	Next string `json:",omitzero"`
+	// Forced is the same as Next if that switch is to be made even though it fails lookups that name no release.
+	Forced string `json:",omitzero"`
 	// Revision is the one that last changed Live, and NextRevision the one that last changed only Next.
 	Revision     uint64 `json:",omitzero"`
 	NextRevision uint64 `json:",omitzero"`
@@ -84,6 +86,20 @@ func (c *Catalog) AwaitsRegion() bool {
 	return false
 }
 
+// ForceNext follows Promote, and records whether a switch that it has left for later was forced.
+func (e Edit) ForceNext(name, region string, forced bool) {
+	key := switchKey(e.draft.ModelOfRelease(name), region)
+	own, isRegion := e.draft.Switches[key]
+	if !isRegion {
+		return
+	}
+	own.Forced = ""
+	if forced {
+		own.Forced = own.Next
+	}
+	e.draft.Switches[key] = own
+}
+
 // SwitchWhereReady makes the switches that were recorded for later. isReady says whether a region's hosts have all of a release.
 func (e Edit) SwitchWhereReady(isReady func(release, region string) bool) {
 	for _, model := range e.draft.ModelNames() {
@@ -96,7 +112,7 @@ func (e Edit) SwitchWhereReady(isReady func(release, region string) bool) {
 			own := e.draft.Switches[switchKey(model, region)]
 			own.Live, own.Versions, own.Revision = awaited[i], e.draft.Releases[awaited[i]].Later(), e.revision
 			if own.Next == own.Live {
-				own.Next = ""
+				own.Next, own.Forced = "", ""
 			}
 			e.draft.Switches[switchKey(model, region)] = own
 		}

@@ -33,6 +33,7 @@ func (s *releaseService) PromoteRelease(ctx context.Context, request *freshetv1.
 		}
 		for _, region := range regions {
 			refused := edit.Promote(request.Name, region, s.isReady(state, known, request.Name, region), request.WhenReady)
+			edit.ForceNext(request.Name, region, request.Force)
 			live := known.SwitchOf(known.ModelOfRelease(request.Name), region).Live
 			if live == request.Name && refused == nil {
 				continue
@@ -112,7 +113,10 @@ func (s *releaseService) promoteWhenReady(ctx context.Context) {
 		attempt, cancel := context.WithTimeout(ctx, recordTimeout)
 		_, _ = s.record(attempt, func(known *catalog.Catalog, edit catalog.Edit) error { // the next tick tries again
 			edit.SwitchWhereReady(func(release, region string) bool {
-				return s.isReady(state, known, release, region) && s.checkNotRolledBackInPart(release) == nil
+				// The command could not see the lookups of a region that was silent, nor those that have begun since.
+				own := known.SwitchOf(known.ModelOfRelease(release), region)
+				failsLookups := regionOf(state, own.Live, region).GetReadUnnamed() && own.Forced != release
+				return !failsLookups && s.isReady(state, known, release, region) && s.checkNotRolledBackInPart(release) == nil
 			})
 			return nil
 		})

@@ -20,6 +20,7 @@ func (s *releaseService) RetireRelease(ctx context.Context, request *freshetv1.R
 	// A report may be seconds old. One that has a revision made now covers every lookup from before this call.
 	var asked *catalog.Catalog
 	var state *freshetv1.StatusResponse
+	var unheard map[string]string
 	for {
 		mustAsk := false
 		recorded, err := s.record(ctx, func(known *catalog.Catalog, edit catalog.Edit) error {
@@ -38,7 +39,7 @@ func (s *releaseService) RetireRelease(ctx context.Context, request *freshetv1.R
 				edit.Touch()
 				return nil
 			default:
-				if err := checkUnread(state, request.Name, s.regions(known, request.Name), asked.Revision); err != nil {
+				if err := checkUnread(state, unheard, request.Name, s.regions(known, request.Name), asked.Revision); err != nil {
 					return err
 				}
 			}
@@ -54,6 +55,7 @@ func (s *releaseService) RetireRelease(ctx context.Context, request *freshetv1.R
 		if state, err = s.statusSince(ctx, request.Name, asked.Revision); err != nil {
 			return nil, asStatus(err)
 		}
+		unheard = s.monitor.Unheard(ctx) // after the status, so that it has every host that the status has left out
 	}
 }
 
@@ -82,7 +84,7 @@ func (s *releaseService) statusSince(ctx context.Context, release string, revisi
 	}
 }
 
-func checkUnread(state *freshetv1.StatusResponse, release string, regions []string, revision uint64) error {
+func checkUnread(state *freshetv1.StatusResponse, unheard map[string]string, release string, regions []string, revision uint64) error {
 	for _, region := range regions {
 		there := cmp.Or(regionOf(state, release, region), &freshetv1.RegionRelease{Region: region, Silent: true})
 		if there.Read {
@@ -90,6 +92,10 @@ func checkUnread(state *freshetv1.StatusResponse, release string, regions []stri
 		}
 		if there.Silent || there.Revision < revision {
 			return fmt.Errorf("%s is not reporting, and its rankers may be reading release %s: wait for it, or add --force", there.Region, release)
+		}
+		if node := unheard[region]; node != "" {
+			return fmt.Errorf("in %s, %s is not reporting, and its rankers may be reading release %s: "+
+				"wait until it is back or a lost host has passed the bound, or add --force if it is dead", region, node, release)
 		}
 	}
 	return nil

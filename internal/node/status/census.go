@@ -63,6 +63,7 @@ func (r *Relay) census(now time.Duration, held []uint32) map[uint32]*report.Cens
 			count.Example = abridge(name)
 		}
 	}
+	r.mayServe.countUnheard(now, held, census)
 	return census
 }
 
@@ -133,6 +134,9 @@ func (r *Relay) RememberHosts(ctx context.Context, folder disk.FS) {
 	}
 	r.mu.Lock()
 	r.recalled, r.recalledAt = saved, clock.Now()
+	for name, first := range saved {
+		r.mayServe[name] = servingHost{first, r.recalledAt}
+	}
 	r.mu.Unlock()
 	for range clock.Ticks(ctx, observeEvery) {
 		r.mu.Lock()

@@ -23,8 +23,9 @@ type Relay struct {
 	// unserved lists the copies of the relay that none of its own hosts serves.
 	unserved atomic.Pointer[[]partition.CopyID]
 
-	mu    sync.Mutex // guards what follows
-	hosts knownHosts
+	mu       sync.Mutex // guards what follows
+	hosts    knownHosts
+	mayServe servingHosts
 	// recalled is the roster of the relay's last run.
 	recalled   roster
 	recalledAt time.Duration
@@ -39,7 +40,7 @@ type Serving struct {
 
 // NewRelay returns a monitor for a relay in a cluster of that many partitions. Serving is nil unless it serves.
 func NewRelay(node Node, partitions int, serving *Serving) *Relay {
-	return &Relay{node: node, partitions: partitions, serving: serving, links: linkTrends{}, audits: auditLog{}, hosts: knownHosts{}}
+	return &Relay{node: node, partitions: partitions, serving: serving, links: linkTrends{}, audits: auditLog{}, hosts: knownHosts{}, mayServe: servingHosts{}}
 }
 
 // Run reports until ctx ends.
@@ -80,6 +81,7 @@ func (r *Relay) observe(now time.Duration, state replica.Status) *report.Relay {
 		r.hosts.hear(now, r.node.Self.Name, r.node.Self.Address, r.asHost(audits, state.Copies))
 	}
 	r.hosts.forgetLost(now)
+	r.noteServing(now, r.longestBound())
 
 	said := &report.Relay{Audits: audits, Hosts: r.hosts.count(now, r.node.Self.Name), Keeping: r.hosts.keeping()}
 	said.Eras = r.hosts.lowerEras(now, erasOf(state.Copies), groupsOf(state.Copies))

@@ -53,6 +53,8 @@ func (r knownHosts) sumReleases(now time.Duration, known *catalog.Catalog, own *
 		if !m.lost(now) {
 			reporting = append(reporting, m.report)
 		}
+		// A lost host's rankers have not learned to name a release by its being cut off.
+		sum.ReadUnnamed = sum.ReadUnnamed || m.report.Releases.GetReadUnnamed() && (!m.lost(now) || m.report.Refusal == "")
 	}
 	for _, host := range reporting {
 		if hasLessRoom(host.Releases, sum) {
@@ -61,7 +63,6 @@ func (r knownHosts) sumReleases(now time.Duration, known *catalog.Catalog, own *
 		if host.Refusal == "" {
 			sum.Revision = min(sum.Revision, host.Releases.GetRevision())
 		}
-		sum.ReadUnnamed = sum.ReadUnnamed || host.Releases.GetReadUnnamed()
 	}
 	for _, name := range known.ReleaseNames() {
 		if known.Releases[name].State != catalog.Complete {
@@ -192,11 +193,24 @@ func PrintReleases(w io.Writer, s *freshetv1.StatusResponse) {
 			}
 			for _, there := range release.Regions {
 				line += "\t" + releaseText(release.State, there)
+				if there.Next && there.Ready && leavesUnnamedLookups(s, release, there.Region) {
+					line += ", waits for lookups that name no release to stop"
+				}
 			}
 			return line
 		})
 	}
 	printLoads(w, s)
+}
+
+// leavesUnnamedLookups reports whether a region's switch to a release would fail lookups that name none.
+func leavesUnnamedLookups(s *freshetv1.StatusResponse, next *freshetv1.ReleaseStatus, region string) bool {
+	fails := func(there *freshetv1.RegionRelease) bool {
+		return there.Region == region && there.Live && there.ReadUnnamed
+	}
+	return slices.ContainsFunc(s.Releases, func(live *freshetv1.ReleaseStatus) bool {
+		return live.Model == next.Model && slices.ContainsFunc(live.Regions, fails)
+	})
 }
 
 func releaseText(state freshetv1.ReleaseState, there *freshetv1.RegionRelease) string {

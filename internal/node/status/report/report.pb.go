@@ -2374,7 +2374,9 @@ type Census struct {
 	Heard  uint32                 `protobuf:"varint,1,opt,name=heard,proto3" json:"heard,omitempty"`
 	Missed uint32                 `protobuf:"varint,2,opt,name=missed,proto3" json:"missed,omitempty"`
 	// One that is missed, or else one that is heard.
-	Example       string `protobuf:"bytes,3,opt,name=example,proto3" json:"example,omitempty"`
+	Example string `protobuf:"bytes,3,opt,name=example,proto3" json:"example,omitempty"`
+	// Those that were ready when they stopped reporting, and are still within the bound.
+	Unheard       uint32 `protobuf:"varint,4,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2428,6 +2430,13 @@ func (x *Census) GetExample() string {
 		return x.Example
 	}
 	return ""
+}
+
+func (x *Census) GetUnheard() uint32 {
+	if x != nil {
+		return x.Unheard
+	}
+	return 0
 }
 
 // Audits sums up the audits of some copies.
@@ -2999,11 +3008,12 @@ const file_report_proto_rawDesc = "" +
 	"\tnot_ready\x18\x02 \x03(\v2\x1a.freshet.report.v1.TroubleR\bnotReady\x12.\n" +
 	"\x04lost\x18\x03 \x01(\v2\x1a.freshet.report.v1.TroubleR\x04lost\x126\n" +
 	"\btroubled\x18\x04 \x01(\v2\x1a.freshet.report.v1.TroubleR\btroubled\x121\n" +
-	"\x06audits\x18\x05 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\"P\n" +
+	"\x06audits\x18\x05 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\"j\n" +
 	"\x06Census\x12\x14\n" +
 	"\x05heard\x18\x01 \x01(\rR\x05heard\x12\x16\n" +
 	"\x06missed\x18\x02 \x01(\rR\x06missed\x12\x18\n" +
-	"\aexample\x18\x03 \x01(\tR\aexample\"E\n" +
+	"\aexample\x18\x03 \x01(\tR\aexample\x12\x18\n" +
+	"\aunheard\x18\x04 \x01(\rR\aunheard\"E\n" +
 	"\x06Audits\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x11R\x03age\x12#\n" +
 	"\rrows_repaired\x18\x02 \x01(\x04R\frowsRepairedJ\x04\b\x03\x10\x04\"i\n" +
