@@ -65,7 +65,7 @@ func OverrideFrom(ctx context.Context, origins []string, groups []int, from []st
 		case len(waits) > 0:
 			lastChange, lastWait = time.Now(), errors.New(strings.Join(waits, "\n"))
 		case began.Sub(lastChange) > overrideSettles:
-			return o.outcomes, nil
+			return o.outcomes, o.checkAllLed()
 		}
 		select {
 		case <-ctx.Done():
@@ -81,8 +81,20 @@ type overrider struct {
 	groups  []uint32
 	from    []string
 	// reached names the nodes that answered in the last round.
-	reached  []string
-	outcomes map[int][]string
+	reached []string
+	// leaderless lists the groups that had no leader in the last round.
+	leaderless []uint32
+	outcomes   map[int][]string
+}
+
+// checkAllLed refuses to call an override finished that could do nothing for some group.
+func (o *overrider) checkAllLed() error {
+	lost := slices.DeleteFunc(o.leaderless, func(group uint32) bool { return o.outcomes[int(group)] != nil })
+	if len(lost) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the groups %v have no leader, and no member left to go on from: start the nodes of all their members, on backups if their disks are gone, "+
+		"and run this again. With no backup, load a new cluster by `freshet salvage`, and keep every folder", lost)
 }
 
 // round asks every node, and has the chosen ones act. It returns why some groups are not done with, if any is not.
@@ -127,7 +139,11 @@ func (o *overrider) round(ctx context.Context) (waits []string, err error) {
 		return nil, err
 	}
 	acting, accepting := make([][]uint32, len(answers)), make([][]uint32, len(answers))
+	o.leaderless = nil
 	for i, d := range decisions {
+		if d.leader < 0 {
+			o.leaderless = append(o.leaderless, o.groups[i])
+		}
 		switch group := o.groups[i]; {
 		case d.waiting != "":
 			waits = append(waits, fmt.Sprintf("group %d: %s", group, d.waiting))

@@ -64,8 +64,7 @@ func (c *overrideCommand) Run(ctx context.Context) error {
 		fmt.Printf("group %d: %s\n", group, strings.Join(outcomes[group], "; "))
 	}
 	if err == nil && len(outcomes) == 0 {
-		return errors.New("nothing was overridden: no group is behind a region, and each has a leader or has no member left: see `freshet status`. " +
-			"A group that has lost all its members needs a backup, or a new cluster that is loaded by `freshet salvage`: keep every folder")
+		return errors.New("nothing was overridden: no group is behind a region, and each has a leader: see `freshet status`")
 	}
 	if err == nil {
 		fmt.Println("If `freshet status` says that the origin is closed, salvage, import and redelete the regions' rows. Then run `freshet reopen`, and restart the trainers.")

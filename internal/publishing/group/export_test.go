@@ -2,6 +2,7 @@ package group
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -41,9 +42,9 @@ func (n *Node) PendingVoters(group int) int {
 }
 
 // Eligible reports whether an override could go on from the node's member.
-func (n *Node) Eligible(group int) bool {
+func (n *Node) Eligible(now time.Duration, group int) bool {
 	m := n.groups[group].member
-	return m != nil && m.eligible()
+	return m != nil && m.eligible(now)
 }
 
 // withFlippedBit returns a damaged copy, since the nodes of a simulation share their memory.

@@ -57,7 +57,7 @@ func (n *Node) PlanOverride(now time.Duration, group int, request OverrideReques
 	switch {
 	case g.busy != "":
 		return Plan{Waiting: g.busy}
-	case n.err != nil || m == nil || !m.eligible():
+	case n.err != nil || m == nil || !m.eligible(now):
 		return Plan{}
 	case m.leadership != nil:
 		return call.planAsLeader(now)
@@ -169,8 +169,29 @@ func (n *Node) Override(now time.Duration, group int, request OverrideRequest) (
 }
 
 // eligible reports whether the group could go on from this member's log.
-func (m *member) eligible() bool {
-	return m.handed.Index > 0 && m.known.has(m.id) && m.latestMembership().has(m.id)
+func (m *member) eligible(now time.Duration) bool {
+	return m.handed.Index > 0 && m.latestMembership().has(m.id) && (m.known.has(m.id) || m.seatsAreLost(now))
+}
+
+// seatsAreLost reports whether the node of every member in the newest membership is up, and holds nothing under that id.
+// Only backups of earlier members are left then, though a node without a seat may remember that those were replaced.
+func (m *member) seatsAreLost(now time.Duration) bool {
+	return !slices.ContainsFunc(m.known.Seats[:], func(s seat) bool {
+		if s.ID == 0 || s.Node == m.name() {
+			return s.ID == m.id
+		}
+		a := m.answers[s.Node]
+		return !m.up(now, s.Node) || a.ID == s.ID && a.Last.Index > 0
+	})
+}
+
+// takeLostSeat gives a member from a backup a place in the newest membership, whose other members are lost.
+func (m *member) takeLostSeat() {
+	next := m.known.withoutMove()
+	for i, s := range next.Seats {
+		next.Seats[i] = seat{Node: s.Node}
+	}
+	m.learn(next.with(max(next.seatOf(m.name()), 0), seat{Node: m.name(), ID: m.id, Voter: true}))
 }
 
 // rivals names the members that are up, whose logs differ from this member's, and from which the group could go on.
@@ -274,6 +295,9 @@ func (o *overrideCall) newestMembership() membership {
 // goAlone declares the member's whole log committed, and starts an era in which it is the only voter.
 func (o *overrideCall) goAlone(now time.Duration) {
 	m := o.member
+	if !m.known.has(m.id) {
+		m.takeLostSeat()
+	}
 	next, kept := o.newestMembership(), o.companions(now)
 	next.Parent, next.Base = next.Era, m.hard.Commit
 	next.Era = m.nextEra(next.Era)

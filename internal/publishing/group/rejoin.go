@@ -91,7 +91,7 @@ func (g *group) standing(now time.Duration) *answer {
 		}
 		a.Digest, a.Uncompared, a.CopiedFrom = g.condition.Digest, m.rowCheck.uncompared() || m.rowCheck.aheadOfLeader(), m.rowCheck.copiedFrom
 		a.Log, a.Leading, a.Working = m.proof.excerpt(), m.leadership != nil, m.working(now)
-		a.Eligible, a.HasRivals = m.eligible(), len(m.rivals(now)) > 0
+		a.Eligible, a.HasRivals = m.eligible(now), len(m.rivals(now)) > 0
 		a.Survivor = m.isSurvivor()
 		a.Recorded = m.recordedOverrides()
 		for _, p := range m.pending {

@@ -372,7 +372,7 @@ func (r *rescues) recover() bool {
 		if r.now < since+60*time.Second {
 			continue
 		}
-		if slices.ContainsFunc(r.machines, func(m *machine) bool { return m.process == nil || m.process.node.Eligible(0) }) {
+		if slices.ContainsFunc(r.machines, func(m *machine) bool { return m.process == nil || m.process.node.Eligible(m.process.clock(), 0) }) {
 			r.violate("overrides do not help: %s%s", r.unwhole(since), r.plans())
 		}
 		return false
