@@ -904,7 +904,9 @@ type ReadHistoryRequest struct {
 	Release    string `protobuf:"bytes,8,opt,name=release,proto3" json:"release,omitempty"`
 	RollbackId uint64 `protobuf:"fixed64,9,opt,name=rollback_id,json=rollbackId,proto3" json:"rollback_id,omitempty"`
 	// As in BeginRollbackRequest.
-	TrustOneCopy  bool `protobuf:"varint,10,opt,name=trust_one_copy,json=trustOneCopy,proto3" json:"trust_one_copy,omitempty"`
+	TrustOneCopy bool `protobuf:"varint,10,opt,name=trust_one_copy,json=trustOneCopy,proto3" json:"trust_one_copy,omitempty"`
+	// The `part` of the page that ended at `after`.
+	Part          uint64 `protobuf:"varint,12,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1016,6 +1018,13 @@ func (x *ReadHistoryRequest) GetTrustOneCopy() bool {
 	return false
 }
 
+func (x *ReadHistoryRequest) GetPart() uint64 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
 type ReadHistoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The rows with their checksums, as the origin stores them. The parts of a page are cut at any byte.
@@ -1023,7 +1032,9 @@ type ReadHistoryResponse struct {
 	// Where to go on. Only the last part has it.
 	Through uint64 `protobuf:"fixed64,2,opt,name=through,proto3" json:"through,omitempty"`
 	// The time as a version. A row below it has not changed since.
-	Point         uint64 `protobuf:"fixed64,3,opt,name=point,proto3" json:"point,omitempty"`
+	Point uint64 `protobuf:"fixed64,3,opt,name=point,proto3" json:"point,omitempty"`
+	// Unless it is zero, the page ends inside the version that follows `through`, after so many of its values.
+	Part          uint64 `protobuf:"varint,4,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1075,6 +1086,13 @@ func (x *ReadHistoryResponse) GetThrough() uint64 {
 func (x *ReadHistoryResponse) GetPoint() uint64 {
 	if x != nil {
 		return x.Point
+	}
+	return 0
+}
+
+func (x *ReadHistoryResponse) GetPart() uint64 {
+	if x != nil {
+		return x.Part
 	}
 	return 0
 }
@@ -1329,7 +1347,7 @@ const file_freshet_v1_rollback_proto_rawDesc = "" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"T\n" +
 	"\x15ResumeWritersResponse\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12!\n" +
-	"\fwere_stopped\x18\x02 \x01(\bR\vwereStopped\"\xea\x02\n" +
+	"\fwere_stopped\x18\x02 \x01(\bR\vwereStopped\"\xfe\x02\n" +
 	"\x12ReadHistoryRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12\x14\n" +
@@ -1344,11 +1362,13 @@ const file_freshet_v1_rollback_proto_rawDesc = "" +
 	"\vrollback_id\x18\t \x01(\x06R\n" +
 	"rollbackId\x12$\n" +
 	"\x0etrust_one_copy\x18\n" +
-	" \x01(\bR\ftrustOneCopy\"Y\n" +
+	" \x01(\bR\ftrustOneCopy\x12\x12\n" +
+	"\x04part\x18\f \x01(\x04R\x04part\"m\n" +
 	"\x13ReadHistoryResponse\x12\x12\n" +
 	"\x04runs\x18\x01 \x01(\fR\x04runs\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x06R\athrough\x12\x14\n" +
-	"\x05point\x18\x03 \x01(\x06R\x05point\"\xf0\x02\n" +
+	"\x05point\x18\x03 \x01(\x06R\x05point\x12\x12\n" +
+	"\x04part\x18\x04 \x01(\x04R\x04part\"\xf0\x02\n" +
 	"\x14RollBackGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x129\n" +
 	"\x04step\x18\x02 \x01(\x0e2%.freshet.v1.RollBackGroupRequest.StepR\x04step\x12\x18\n" +

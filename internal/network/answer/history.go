@@ -21,7 +21,7 @@ func SendHistory(stream grpc.ServerStreamingServer[freshetv1.ReadHistoryResponse
 			return err
 		}
 	}
-	return stream.Send(&freshetv1.ReadHistoryResponse{Runs: runs, Through: page.Through, Point: page.Point})
+	return stream.Send(&freshetv1.ReadHistoryResponse{Runs: runs, Through: page.Through, Point: page.Point, Part: page.Part})
 }
 
 // ReceiveHistory puts together the page that SendHistory has sent. It takes the results of a call of ReadHistory.
@@ -34,7 +34,7 @@ func ReceiveHistory(stream grpc.ServerStreamingClient[freshetv1.ReadHistoryRespo
 	for {
 		part, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
-			return &freshetv1.ReadHistoryResponse{Runs: slices.Concat(parts...), Through: last.GetThrough(), Point: last.GetPoint()}, nil
+			return &freshetv1.ReadHistoryResponse{Runs: slices.Concat(parts...), Through: last.GetThrough(), Point: last.GetPoint(), Part: last.GetPart()}, nil
 		}
 		if err != nil {
 			return nil, err

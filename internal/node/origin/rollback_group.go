@@ -120,7 +120,7 @@ func (s *rollbackService) restoreSome(ctx context.Context, view ledger.View, req
 		return nil, nil
 	}
 	reader := s.pages.resume(number, pinOf(request), stop)
-	source := reader.inPieces(s.source(ctx, number, pinOf(request), request.TrustOneCopy))
+	source := reader.from(s.source(ctx, number, pinOf(request), request.TrustOneCopy))
 	entry, counts, err := view.RestoreEntry(o.time.now(), stop, source, int(min(request.MaxBytes, restoreStepBytes)))
 	if err != nil {
 		return nil, err

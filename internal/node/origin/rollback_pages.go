@@ -9,11 +9,8 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/undo"
 )
 
-// pieceBytes is above the size of any page but one that ends in a very large version.
-const pieceBytes = 4 * restoreStepBytes
-
-// openPages keeps the large page that each group is restoring from. A Stop says only which versions are done, and one request may have
-// deleted gigabytes, which take a thousand steps to restore. Each would otherwise read all of them again. A new leader starts the page over.
+// openPages keeps each group's place inside the version that it is restoring. A Stop says only which versions are done, and one request may have
+// deleted gigabytes, which take a thousand steps to restore. Each would otherwise read all of them again. A new leader starts the version over.
 type openPages struct {
 	mu    sync.Mutex
 	pages map[pageOwner]*openPage
@@ -24,11 +21,15 @@ type pageOwner struct {
 	pin   undo.Pin
 }
 
-// openPage is what is left of the page at which a Stop stands.
+// openPage is the page at which a Stop stands.
 type openPage struct {
 	owner            pageOwner
 	recalled, undone row.Version
-	pieces           []undo.Page
+	// part is that of the query, and page its answer, or nil until it has been read.
+	part uint64
+	page *undo.Page
+	// continues says that the page lies inside one version, and ends before that does.
+	continues bool
 }
 
 // resume takes out the page that a group's last step kept, or returns an empty one if the Stop has moved on.
@@ -44,24 +45,27 @@ func (o *openPages) resume(group int, pin undo.Pin, stop ledger.Stop) *openPage 
 	return page
 }
 
-// inPieces answers with the page's next piece, and reads the page first if it is empty.
-func (p *openPage) inPieces(source undo.Source) undo.Source {
+// from answers with the page, and reads it first if need be.
+func (p *openPage) from(source undo.Source) undo.Source {
 	return func(query undo.Query) (undo.Page, error) {
-		if len(p.pieces) == 0 {
+		if p.page == nil {
+			query.Part = p.part
 			page, err := source(query)
 			if err != nil {
 				return page, err
 			}
-			p.pieces = page.Split(query.After, pieceBytes)
+			p.page, p.continues = &page, page.Through == query.After
 		}
-		return p.pieces[0], nil
+		return *p.page, nil
 	}
 }
 
-// keep puts a page back. pieceDone says that the step found nothing more to restore in its piece.
-func (o *openPages) keep(page *openPage, pieceDone bool) {
-	if pieceDone {
-		page.pieces = page.pieces[1:]
+// keep puts a page back. pageDone says that the step found nothing more to restore in it.
+func (o *openPages) keep(page *openPage, pageDone bool) {
+	if pageDone && page.continues {
+		page.part, page.page = page.page.Part, nil
+	} else if pageDone {
+		return // the Stop moves on
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -47,7 +47,7 @@ func (s *rollbackService) readPage(ctx context.Context, request *freshetv1.ReadH
 		return nil, invalid(fmt.Errorf("release: %q is no release's name", request.Release))
 	}
 	number, through := int(request.Group), row.Version(request.Through)
-	query := undo.Query{Point: row.Version(request.Point), Through: through}
+	query := undo.Query{Point: row.Version(request.Point), Through: through, Part: request.Part}
 	for _, id := range request.Tables {
 		query.Tables = append(query.Tables, row.Table(id))
 	}
@@ -76,7 +76,7 @@ func (s *rollbackService) readPage(ctx context.Context, request *freshetv1.ReadH
 		return &freshetv1.ReadHistoryResponse{Through: request.Through, Point: uint64(query.Point)}, nil
 	}
 	page, err := source(query)
-	return &freshetv1.ReadHistoryResponse{Runs: page.Runs, Through: uint64(page.Through), Point: uint64(query.Point)}, asStatus(err)
+	return &freshetv1.ReadHistoryResponse{Runs: page.Runs, Through: uint64(page.Through), Part: page.Part, Point: uint64(query.Point)}, asStatus(err)
 }
 
 // ownSource reads this node's log of a group. A pin with no ID is none.
@@ -171,7 +171,7 @@ func (s *rollbackService) readFrom(ctx context.Context, node config.Node, number
 	}
 	request := &freshetv1.ReadHistoryRequest{
 		Group: uint32(number), To: timestamppb.New(query.Point.Time()), After: uint64(query.After), Through: uint64(query.Through), LocalOnly: true,
-		Point: uint64(query.Point), Release: pin.Release, RollbackId: pin.ID,
+		Point: uint64(query.Point), Part: query.Part, Release: pin.Release, RollbackId: pin.ID,
 	}
 	for _, table := range query.Tables {
 		request.Tables = append(request.Tables, uint64(table))
@@ -186,7 +186,7 @@ func (s *rollbackService) readFrom(ctx context.Context, node config.Node, number
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response, err := answer.ReceiveHistory(freshetv1.NewRollbackServiceClient(connection).ReadHistory(ctx, request))
-	return undo.Page{Runs: response.GetRuns(), Through: row.Version(response.GetThrough())}, err
+	return undo.Page{Runs: response.GetRuns(), Through: row.Version(response.GetThrough()), Part: response.GetPart()}, err
 }
 
 func formatTime(t time.Time) string { return t.UTC().Format(time.RFC3339) }

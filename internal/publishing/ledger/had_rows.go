@@ -28,7 +28,7 @@ func (v View) HadRows(source undo.Source, query undo.Query) (had bool, _ error) 
 		if err != nil {
 			return false, err
 		}
-		query.After = page.Through
+		query = query.Beyond(page)
 	}
 	return had, nil
 }

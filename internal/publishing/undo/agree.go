@@ -1,6 +1,7 @@
 package undo
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"iter"
@@ -25,11 +26,15 @@ func Agreed(pages iter.Seq[Page]) (Page, error) {
 	for page := range pages {
 		for _, other := range seen {
 			shorter := other
-			if page.Through < other.Through {
+			if cmp.Or(cmp.Compare(page.Through, other.Through), cmp.Compare(page.Part, other.Part)) < 0 {
 				shorter = page
 			}
-			ours, ourErr := page.digest(shorter.Through)
-			theirs, theirErr := other.digest(shorter.Through)
+			through := shorter.Through
+			if shorter.Part > 0 {
+				through++ // a page with the same rows ends at the same place
+			}
+			ours, ourErr := page.digest(through)
+			theirs, theirErr := other.digest(through)
 			if ourErr == nil && theirErr == nil && ours == theirs {
 				return shorter, nil
 			}

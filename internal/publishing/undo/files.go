@@ -31,6 +31,7 @@ type files struct {
 	file    disk.File
 	// oldBytes is the size that file had as a spare. spareBytes is the size of the present spare, or zero if there is none; see reuse.go.
 	oldBytes, spareBytes int64
+	bookmarks            []bookmark
 }
 
 // segment is a file with blocks of one period. Only the process that created it appends to it.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
 // pageBytes is about how much of the disk is read for one page.
@@ -20,6 +19,8 @@ type Query struct {
 	Point row.Version
 	// The versions are those above After, up to and including Through. A reader begins with After at Point-1.
 	After, Through row.Version
+	// Part is how many values of the version that follows After the reader has already; see parts.go.
+	Part uint64
 	// Terms is the group's history, from After on. Blocks of any other history are passed over.
 	Terms []history.Term
 	// Tables is empty to ask only how far the log reaches, which reads no records.
@@ -28,20 +29,17 @@ type Query struct {
 
 // Page is the beginning of a query's answer.
 type Page struct {
-	// Runs has the records of the versions up to Through, in order, for Decode. Through is above the query's After.
+	// Runs has the records of the versions up to Through, in order, for Decode.
 	Runs    []byte
 	Through row.Version
+	// Part, unless it is zero, says that Runs goes on into the next version, up to that many of its values.
+	Part uint64
 }
 
-// Split cuts a page that begins after some version into pieces of about so many bytes. Only the last claims to complete any version.
-func (p Page) Split(after row.Version, bytes int) (pieces []Page) {
-	for end := 0; end+runHeadBytes <= len(p.Runs); end += runBytes(p.Runs[end:]) {
-		if end >= bytes {
-			pieces = append(pieces, Page{Runs: p.Runs[:end], Through: after})
-			p.Runs, end = p.Runs[end:], 0
-		}
-	}
-	return append(pieces, p)
+// Beyond returns the query for what follows one of its pages.
+func (q Query) Beyond(page Page) Query {
+	q.After, q.Part = page.Through, page.Part
+	return q
 }
 
 // A Source answers queries about one group, from one node's log or from several.
@@ -57,7 +55,7 @@ func (source Source) Each(query Query, found func(Record)) error {
 		if err := Decode(page.Runs, found); err != nil {
 			return err
 		}
-		query.After = page.Through
+		query = query.Beyond(page)
 	}
 	return nil
 }
@@ -73,25 +71,25 @@ func (l *Log) Read(query Query) (Page, error) {
 
 	query.Tables = slices.Sorted(slices.Values(query.Tables))
 	page := Page{Through: query.After}
-	for read := int64(0); page.Through < query.Through && read < pageBytes; {
+	for read := int64(0); page.Through < query.Through && read < pageBytes && page.Part == 0; {
 		s, at := l.files.find(query, page.Through)
 		if s == nil {
 			break
 		}
 		found := s.blocks[at]
-		if len(query.Tables) > 0 {
-			runs, err := l.files.appendRecords(page.Runs, s, found, query, page.Through)
-			if err != nil {
-				l.store.noteFailure(err)
-				s.blocks = slices.Delete(s.blocks, at, at+1)
-				continue
-			}
-			page.Runs = runs
-			read += found.length
+		if len(query.Tables) == 0 {
+			page.Through = min(found.through, query.Through)
+			continue
 		}
-		page.Through = min(found.through, query.Through)
+		var err error
+		if page, err = l.files.extend(page, s, found, query); err != nil {
+			l.store.noteFailure(err)
+			s.blocks = slices.Delete(s.blocks, at, at+1)
+			continue
+		}
+		read += found.length
 	}
-	if page.Through == query.After {
+	if page.Through == query.After && page.Part == 0 {
 		return Page{}, ErrGap
 	}
 	return page, nil
@@ -115,32 +113,4 @@ func (f *files) find(query Query, after row.Version) (_ *segment, at int) {
 		}
 	}
 	return nil, 0
-}
-
-// appendRecords appends those of a block that a query asks for, and that came after a version.
-func (f *files) appendRecords(runs []byte, s *segment, b location, query Query, after row.Version) ([]byte, error) {
-	stored := make([]byte, b.length)
-	err := f.use(s, func(file disk.File) (err error) {
-		if len(stored) > 0 {
-			_, err = file.ReadAt(stored, b.offset)
-		}
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	writer, isTorn := runWriter{data: runs}, false
-	err = Decode(stored, func(r Record) {
-		isTorn = isTorn || r.Changed <= b.after || r.Changed > b.through // the run is of the block that this one was to replace; see reuse.go
-		_, isWanted := slices.BinarySearch(query.Tables, r.Table)
-		inSpan := r.Changed > after && r.Changed <= query.Through
-		if isWanted && inSpan && r.Version < query.Point {
-			writer.add(r)
-		}
-	})
-	if isTorn {
-		return nil, disk.ErrDamaged
-	}
-	writer.endRun()
-	return writer.data, err
 }

@@ -61,10 +61,11 @@ type Past struct {
 // groupPast has the rows of a group that were replaced between the restore point and a version.
 type groupPast struct {
 	// point is the restore point as a version, or zero until the origin has said.
-	point    row.Version
-	mu       sync.Mutex
-	through  uint64
-	replaced map[bucket][]replacedRow
+	point row.Version
+	mu    sync.Mutex
+	// through and part are those of the last page.
+	through, part uint64
+	replaced      map[bucket][]replacedRow
 }
 
 type bucket struct {
@@ -255,7 +256,7 @@ func (p *Past) readHistory(number int, through uint64) error {
 		request.Tables = append(request.Tables, uint64(id))
 	}
 	for group.through < through || group.point == 0 {
-		request.After = group.through
+		request.After, request.Part = group.through, group.part
 		page, err := callWithTimeout(p.life, p.ReadHistory, request)
 		if err != nil {
 			return fmt.Errorf("read the history: %w", err)
@@ -266,7 +267,7 @@ func (p *Past) readHistory(number int, through uint64) error {
 		if err := p.keep(group, page.Runs); err != nil {
 			return err
 		}
-		group.through, group.point = page.Through, row.Version(page.Point)
+		group.through, group.part, group.point = page.Through, page.Part, row.Version(page.Point)
 	}
 	return nil
 }
