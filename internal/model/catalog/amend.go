@@ -137,15 +137,20 @@ func (c *Catalog) amendBound(before *Catalog, poll Poll, revision uint64) {
 	case c.LongestBound == 0:
 	case !before.stamped():
 		c.BoundSince = revision
-	case c.knownToAllRelays(poll.Evidence, c.BoundSince):
+	case c.knownToAllRelays(poll, c.BoundSince):
 		c.LongestBound, c.BoundSince = 0, 0
 	}
 }
 
 // knownToAllRelays reports whether every relay has a revision, and cannot forget it, since every group has logged it.
 // A host that restarts is then told of it by any relay that it catches up with.
-func (c *Catalog) knownToAllRelays(evidence placement.Evidence, revision uint64) bool {
+// It passes over the regions that were removed, which stay in the catalog but can never report.
+func (c *Catalog) knownToAllRelays(poll Poll, revision uint64) bool {
+	evidence := poll.Evidence
 	for region := range c.Relays {
+		if poll.hasRemoved(region) {
+			continue
+		}
 		membership, _ := c.Membership(region)
 		for _, relay := range membership.Everyone() {
 			if evidence.Reports[relay.Name].Revision < revision {
@@ -207,6 +212,10 @@ func (p Poll) agreedRelays() map[string]placement.List {
 		}
 	}
 	return agreed
+}
+
+func (p Poll) hasRemoved(region string) bool {
+	return p.agrees(func(file *Catalog) bool { return file.Relays[region] == nil })
 }
 
 func (p Poll) agrees(says func(file *Catalog) bool) bool {

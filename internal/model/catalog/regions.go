@@ -44,7 +44,7 @@ func (c *Catalog) amendSwitches(before *Catalog, poll Poll) {
 		for _, region := range c.Regions() {
 			key, own := switchKey(model, region), before.SwitchOf(model, region)
 			newest = max(newest, own.Revision)
-			isRemoved := poll.agrees(func(file *Catalog) bool { return file.Relays[region] == nil })
+			isRemoved := poll.hasRemoved(region)
 			if !isRemoved {
 				own = c.putBack(own)
 			}

@@ -3,6 +3,7 @@ package origin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"sync"
@@ -58,7 +59,8 @@ func (s *rollbackService) run(ctx context.Context) {
 			return outdated
 		})
 		for release, record := range records {
-			if s.runs[release] == nil && record.Phase != ledger.Failed && record.Phase != ledger.Resumed {
+			awaitsOperator := record.Phase == ledger.Failed && !s.origin.isRetired(release)
+			if s.runs[release] == nil && !awaitsOperator && record.Phase != ledger.Resumed {
 				life, cancel := context.WithCancel(ctx)
 				run := &rollbackRun{service: s, record: record, cancel: cancel, done: make([]ledger.Counts, s.origin.shape.Groups)}
 				s.runs[release] = run
@@ -103,6 +105,11 @@ func (r *rollbackRun) failed(cause error) ledger.Rollback {
 }
 
 func (r *rollbackRun) finishPhase(ctx context.Context) (next ledger.Rollback, err error) {
+	// Nobody would resume the writers of a retired release, and until then its rollback may keep all history from being deleted.
+	isRetired := func() bool { return r.service.origin.isRetired(r.record.Release) }
+	if r.record.Phase.Stopped() && isRetired() {
+		return r.service.resuming(ctx, r.record.Release, r.record)
+	}
 	next = r.record
 	switch r.record.Phase {
 	case ledger.Stopping:
@@ -117,14 +124,19 @@ func (r *rollbackRun) finishPhase(ctx context.Context) (next ledger.Rollback, er
 		next.Total = r.restored()
 	case ledger.Done: // which only the operator ends, unless it turns out to be untrue
 		for err == nil && clock.Sleep(ctx, rollbackRetryPause) {
+			if isRetired() {
+				return r.service.resuming(ctx, r.record.Release, r.record)
+			}
 			err = r.service.checkStillDone(ctx, r.record)
 		}
 		err = cmp.Or(err, ctx.Err())
+	case ledger.Failed:
+		return next, errors.New(r.record.Failure) // only a retirement ends it here, and a restored catalog may have undone that
 	case ledger.Resuming:
 		next.Phase = ledger.Resumed
 		_, err = r.service.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_RESUME, r.record)
 	}
-	if hasRestoredLastRow := next.Phase == ledger.Done || r.record.GivenUp; hasRestoredLastRow && err == nil {
+	if hasRestoredLastRow := next.Phase == ledger.Done || r.record.GivenUp; hasRestoredLastRow && err == nil && !isRetired() {
 		err = r.service.closeAfterRestoring(ctx, r.record)
 	}
 	return next, err
