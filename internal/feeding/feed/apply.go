@@ -59,6 +59,7 @@ func (r *Receiver) apply(context Context, table *rowset.Table, arrived arrivedRo
 	arrival := Arrival{Now: context.Now, Born: p.Timeline.AsOf(p.Rows.Frontier), From: context.Back}
 	if block.GetUndoing() {
 		arrival.Importance = priority.Undoing
+		p.restores.add(rows)
 	}
 	if arrival.block = p.beginLogging(table, block, len(rows), context.Back); arrival.block != nil {
 		arrival.block.rows = r.toPassOn(context, block)

@@ -44,6 +44,9 @@ func (f *Feed) believe(now time.Duration, ref priority.Ref, held holding, floor 
 	if floor >= current.Version {
 		return
 	}
+	if floor > 0 && f.partition.restores.has(current.Version) { // an empty receiver has no bad value to replace
+		importance = priority.Undoing
+	}
 	// The entry records the floor as the version that is held, though the row's own may be lower. Say that a row
 	// changed at versions 40, 80 and 120. Relay A has frontier 100, so it lists no version for the row, and the floor
 	// is 100. Then relay B takes over this feed, with frontier 60. If the entry held nothing above 60, B's

@@ -9,7 +9,6 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestARestoredRowStaysFirstWhenItsBadValueTurnsOutToHaveCrossed(t *testing.T) {
@@ -92,11 +91,7 @@ func TestARestoredRowGoesFirstThoughItCameInASharedBlock(t *testing.T) {
 	expectFirst(t, onward, time.Second, key)
 }
 
-// Only a feed's entries remember that a rollback wrote their rows.
 func TestARestoredRowGoesFirstInAFeedThatBeginsAfterIt(t *testing.T) {
-	if knownbug.StillFails(t, "an ordinary row went first") {
-		return
-	}
 	r, neighbour := newRegion(t), newDeltaPair(t).to
 	r.local(r.relay, neighbour).drain()
 	r.relay.Timeline.Add(frontier.Mark{Version: r.relay.Rows.Frontier, AsOf: time.Second})
