@@ -32,4 +32,4 @@ Counting the answer under the limit for rows, 1 GiB, would only have moved the f
 
 **Test.** `TestARollbackUndoesOneDeleteOfMoreThanANodeSendsAtOnce` failed with the same message before.
 
-**What is left.** A page must arrive within a minute, and each node that takes part holds it in memory.
+A page still had to arrive within a minute, and each node held it in memory. [Bug 1224](1224-history-in-parts.md) ended that.
