@@ -75,3 +75,33 @@ func (w *world) expectDurableHistory(m *machine, query undo.Query) {
 		}
 	}
 }
+
+// A short log is usually replayed before the first answer comes, so the node returns with a slow disk.
+func TestANodeWhoseSeatWentWhileItHadNoPowerReplaysItsHistory(t *testing.T) {
+	script(t, 4, 1, func(w *world) {
+		leaver := w.machines[2]
+		recorded := w.recordHistoryOn(leaver, 1<<30)
+		w.run(time.Second)
+		leaver.keepDown()
+		leaver.folder = leaver.folder.Crash(w.random)
+		w.await(time.Minute, func() string {
+			leader := w.leader(0)
+			if leader == nil || leader.process.node.Replace(leader.process.clock(), 0, leaver.name, "") != nil {
+				return "it has not been replaced"
+			}
+			return ""
+		})
+		usual := leaver.leastDiskTime
+		leaver.leastDiskTime = 500 * time.Millisecond
+		leaver.bringUp()
+		w.await(40*time.Second, func() string {
+			if !leaver.process.node.Seatless(0) {
+				return "it has not left"
+			}
+			return ""
+		})
+		leaver.leastDiskTime = usual
+		w.run(2 * time.Second)
+		w.expectDurableHistory(leaver, recorded)
+	})
+}

@@ -115,6 +115,9 @@ func (m *member) start(now time.Duration) {
 	m.drive(now)
 }
 
+// isReplaying reports whether the machine has yet to be given some entries that were committed when the node started.
+func (m *member) isReplaying() bool { return m.handed.Index < min(m.replayTo, m.hard.Commit) }
+
 // beginQuarantine takes the member out of the group, and keeps its checkpoint as it is.
 func (m *member) beginQuarantine() {
 	m.stop(quarantining)

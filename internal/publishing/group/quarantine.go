@@ -34,6 +34,9 @@ func (m *member) leave(now time.Duration) (waiting string) {
 			m.restart(nil)
 		}
 	}
+	if m.isReplaying() { // which records again the history that a loss of power took
+		return "its seat has gone to another, and it is replaying its log before it leaves"
+	}
 	const why = "its seat has gone to another"
 	if m.handed.Index <= founding.Index && m.last.Index <= founding.Index {
 		m.vacate(why)

@@ -107,8 +107,7 @@ func (n *Node) Room() (needed, held int64) {
 
 // holdsUpCut reports whether a cycle that began now would leave the log uncut for this member's sake, where a later one will not.
 func (m *member) holdsUpCut() bool {
-	isReplaying := m.handed.Index < min(m.replayTo, m.hard.Commit)
-	return isReplaying || (m.phase == fetching || m.farFromApplied()) && m.node.shortOfRoom()
+	return m.isReplaying() || (m.phase == fetching || m.farFromApplied()) && m.node.shortOfRoom()
 }
 
 // hasRoomToFetch has a node that is short of room replace its checkpoints one at a time.
