@@ -16,7 +16,7 @@
 Older versions refuse such a checkpoint. That this was the lab's tail is a guess, since its run was not repeated.
 
 A relay that feeds another region could not tell a restored row. Such rows now travel in blocks of their own, with a flag of two bytes that older nodes ignore:
-`TestARelaySendsARestoredRowFirstToTheRegionThatItFeeds` and `TestARestoredRowGoesFirstThoughItCameInASharedBlock`. A feed that begins after the rows have reached its relay still takes them for ordinary ones: `TestARestoredRowGoesFirstInAFeedThatBeginsAfterIt` is expected to fail.
+`TestARelaySendsARestoredRowFirstToTheRegionThatItFeeds` and `TestARestoredRowGoesFirstThoughItCameInASharedBlock`. A feed that begins after the rows have reached its relay took them for ordinary ones until [bug 1233](1233-rollbacks-priority-and-copies.md).
 
 **Test.** `TestARollbackFindsARestorePointOfTheLongerHistoryThatWasKept`.
 

@@ -9,7 +9,7 @@ Syncing on the log's own lane would have needed no such state, but would hold up
 
 A rollback also syncs whatever it reads under its pin, so the copies that it has counted outlast a loss of power. And the audit records a rollback that fails, as a publish of the export's rows with no answer.
 
-**What is left.** A node that loses power, and whose seat has gone to another before it returns, may not replay the end of its log. The other two members have that history.
+**What is left.** A node that loses power, and whose seat has gone to another before it returns, could leave before it had replayed its log. [Bug 1233](1233-rollbacks-priority-and-copies.md) fixed that.
 
 **Tests.** `TestANodeThatHasLeftAGroupKeepsItsHistoryThroughALossOfPower` and `TestANodeThatTakesASnapshotKeepsItsHistoryThroughALossOfPower` fail without the sync, on every seed. `TestWhatARollbackHasReadOutlastsALossOfPower` has the pin.
 The audit's `together` then held on seed 89003, in one run. Its timing differs from run to run, so that shows little.

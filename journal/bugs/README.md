@@ -560,6 +560,11 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1232: [Restores failed when done as the manual and the errors say](1232-restores-fail-as-printed.md)
 - 1480: [An export of some of a release's tables was promoted as the whole release](1480-export-of-some-tables-is-promoted.md)
 - 1219: [An import stopped halfway at `origin.capacity`, even if its result fitted](1219-import-stops-at-the-capacity.md)
+- 1224: [A rollback over one huge delete held all its rows in memory](1224-history-in-parts.md)
+- 1226: [`promote --when-ready` during a cut failed the lookups that name no release](1226-when-ready-skips-its-check.md)
+- 1227: [Dropped tables cost memory for ever, so a cluster can create only 40,000](1227-drops-are-kept-for-ever.md)
+- 1229: [`retire` deleted a release that rankers read through a host without relays](1229-retire-behind-a-cut.md)
+- 1233: [Restored rows lost their priority, and a returning node its history](1233-rollbacks-priority-and-copies.md)
 - 1262: [As shipped, with no capabilities, nodes answered other sites](1262-unprivileged-nodes-answer-other-sites.md)
 - 1263: [A removed region's relays took `egress` over its budget](1263-removed-region-passes-the-egress.md)
 - 1281: [Dense layers took hosts and relays far past their memory limit](1281-layers-pass-the-memory-limit.md)
@@ -575,11 +580,14 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1440: [An export that overlapped a release's retirement exited 0 with an empty model](1440-export-across-a-retirement.md)
 - 1441: [`export --at` recorded the releases that were live now](1441-export-at-records-todays-release.md)
 - 1445: [A salvage ignored its export's word that a table was half loaded](1445-salvage-with-a-half-loaded-export.md)
+- 1446: [`override` could not use the backup of a lost group](1446-backup-of-replaced-members.md)
 - 1447: [An `export --at` that took longer than `origin.history` failed for good](1447-long-export-outlives-its-history.md)
 - 1448: [A salvage read all its folders once for each table](1448-salvage-reads-once-for-each-table.md)
 - 1449: [An export listed a retired `base` as empty, and its import emptied another cluster's](1449-export-lists-a-retired-base.md)
 - 1452: [An import that was refused for its tower's layout left all its tables open](1452-refused-import-leaves-tables-open.md)
 - 1481: [After a restore, the retired and empty first release could be promoted](1481-empty-first-release-is-promoted.md)
+- 1510: [A retired release's rollback never ended](1510-rollback-of-a-retired-release.md)
+- 1511: [A removed region kept an earlier, longer bound in force](1511-removed-region-keeps-a-bound.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
