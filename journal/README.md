@@ -238,6 +238,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A host and its lookups](runs-of-a-host.md)
 - [Separate machines](runs-on-separate-machines.md)
 - [The audit](runs-of-the-audit.md)
+- [Five suspected losses, tried again](suspected-losses-tried-again.md)
 
 **Bugs**
 
