@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -123,4 +124,23 @@ func TestABackupOfReleasesWithOtherTablesRestoresAsPrinted(t *testing.T) {
 	c.awaitTableKnown("later@v2", c.Origins)
 	c.mustCommand("import", whole)
 	c.awaitRanking(2, c.reader("europe").Live)
+}
+
+func TestAMemberThatComesBackBringsRowsOfACreatedRelease(t *testing.T) {
+	c := startForRankers(t)
+	survivor, lost, returning := c.Origins[0], c.Origins[1], c.Origins[2]
+	c.mustCommand("release", "create", "v2")
+	c.mustCommand("import", c.checkpointOf(2, 100, 4), "--release", "v2")
+	c.awaitWhole()
+	survivor.Kill()
+	c.mustCommand("import", c.checkpointOf(2, 200, 4), "--release", "v2")
+	lost.Kill()
+	returning.Kill()
+	c.must(os.RemoveAll(lost.Data))
+	c.startAll(survivor, lost)
+	c.awaitNotReady(survivor, "freshet override")
+	c.overrideWithoutReopening()
+	c.startAll(returning)
+	c.mustCommand("import", c.salvageReturned(returning))
+	c.expectOriginRows("items@v2", 200)
 }
