@@ -11,4 +11,4 @@
 
 A table that an export lacks may have been left out by `--table`, and then `--without` would be wrong. So a manifest now names all the tables that were in use. An older export gets `--without` only if it has the same table of the model's first release.
 
-**Tests.** `TestABackupOfReleasesWithOtherTablesRestoresAsPrinted`, and the salvage of copied folders in `TestARescueOfTwoModelsKeepsEachApart`. Both failed without the fixes.
+**Tests.** `TestABackupOfReleasesWithOtherTablesRestoresAsPrinted`, `TestAMemberThatComesBackBringsRowsOfACreatedRelease`, and the salvage of copied folders in `TestARescueOfTwoModelsKeepsEachApart`. All failed without the fixes.

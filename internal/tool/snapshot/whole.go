@@ -173,7 +173,7 @@ func salvagedState(known *catalog.Catalog, s slice, followed history.History, fr
 	switch state, receipt := known.TableState(table), known.ReceiptOf(table); {
 	case state == catalog.FirstLoad, lacks(receipt.First):
 		return wasUnfinished
-	case state != catalog.Plain && frontier == 0: // no folder had the partition, and an upgrade's receipt names no point to show that
+	case receipt.Issued && receipt.Last == 0 && frontier == 0: // no folder had the partition, and an upgrade's receipt names no point to show that
 		return wasUnfinished
 	case state == catalog.Open, lacks(receipt.Last):
 		return wasImporting
