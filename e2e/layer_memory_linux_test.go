@@ -44,11 +44,27 @@ func kernelLimit(t *testing.T, bytes int) (enforce func(*local.Process)) {
 	}
 }
 
+const oneTower = "cluster: e2e\npartitions: 12\ngroups: 1\ntables: [{name: tower, format: fp32, dense: true}]"
+
+func TestAHostWithNoRoomForALayerSaysSoAndGoesOnOnceItHas(t *testing.T) {
+	const layerBytes, limit = 60e6, 110e6
+	c := startLimitedWith(t, oneTower)
+	host := c.Hosts[0]
+	c.limit(host, limit)
+	_, err := c.publisher.Publish(c.ctx, client.Batch{Table: "tower", IDs: []uint64{0}, Values: make([]byte, layerBytes)})
+	c.must(err)
+	c.published++
+	c.awaitWarning(host, "has no memory for a dense layer of 60 MB")
+	c.expectPeakBelow(host, limit)
+	c.limit(host, 10*limit)
+	c.awaitAllRows(host)
+}
+
 func TestDenseLayersTakeNoNodePastItsMemoryLimit(t *testing.T) {
 	// The layers fit once, with room for two more at a time.
 	const layers, layerBytes, limit = 6, 24e6, 280e6
 	enforce := kernelLimit(t, limit)
-	c := startLimitedWith(t, "cluster: e2e\npartitions: 12\ngroups: 1\ntables: [{name: tower, format: fp32, dense: true}]")
+	c := startLimitedWith(t, oneTower)
 	nodes := []*local.Process{c.Hosts[0], c.Relays["europe"][0]}
 	for _, node := range nodes {
 		c.limit(node, limit)

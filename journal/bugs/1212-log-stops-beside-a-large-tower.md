@@ -23,4 +23,4 @@ Their salvage lacked the whole run, 44 s, in the tower's partition. The disks we
 | `TestALogThatWaitsForTheDiskHoldsUpNoRound` | A second round was begun on a log that had not finished the first, so its caller had to wait for all. |
 | `TestACheckpointFollowsAtOnceWhenALogStops` | A second after a stop during a checkpoint, version 10 of 11 came back. |
 
-The run on 96 relays was not repeated.
+On the real programs, 20 s of wide rows at about 135 MB/s into two partitions stopped the relays' logs 4 times before, and never after. That is one run each. The run on 96 relays was not repeated.

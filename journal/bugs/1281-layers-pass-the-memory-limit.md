@@ -10,3 +10,4 @@
 
 **Tests.** `TestDenseLayersTakeNoNodePastItsMemoryLimit` has the kernel enforce the limit, where it can make a control group. Before the fix, the kernel killed its relay. It also kills and restarts both nodes.
 `TestALayerIsTakenOnlyIntoMemoryThatWasReservedForIt` shows the refusal, the wait and the return, and `headroom`'s tests show the line.
+`TestAHostWithNoRoomForALayerSaysSoAndGoesOnOnceItHas` has what an operator sees.
