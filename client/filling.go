@@ -51,6 +51,9 @@ func (f *Filling) Finish(ctx context.Context) error {
 // RecordLoad says that a load begins, or has finished. At its beginning it sets request.Began, so the same request with Finished ends it.
 func (o *Origin) RecordLoad(ctx context.Context, request *freshetv1.RecordLoadRequest) error {
 	recorded, err := callReleases(ctx, o, freshetv1.ReleaseServiceClient.RecordLoad, request)
+	if stopped := asRolledBack(err); stopped != nil {
+		return stopped
+	}
 	if err == nil && !request.Finished {
 		request.Began = recorded.Revision
 	}

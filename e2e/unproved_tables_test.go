@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 )
 
@@ -15,7 +17,9 @@ func TestAnImportThatARollbackShutsOutOpensNoTable(t *testing.T) {
 	c.mustCommand("import", c.checkpointOf(2, 100, 4))
 	c.mustCommand("rollback", "--to", good)
 	c.checkCommandRefused("--resume-writers", "import", c.checkpointOf(3, 100, 4))
-	c.checkCommandRefused("--resume-writers", "import", c.checkpointOf(1, 100, 4))
+	if _, err := c.origin().BeginFilling(c.ctx, client.FillingOptions{Writer: "trainer", Tables: []string{"items"}}); !errors.Is(err, client.ErrRolledBack) {
+		t.Errorf("a trainer's beginning gives %v", err)
+	}
 	c.mustCommand("rollback", "--resume-writers")
 	c.expectTableState("items", freshetv1.Receipt_STATE_WHOLE)
 }

@@ -22,7 +22,7 @@ The rows down to "removed relays" have changed. The others were read, and not te
 | tables | 10,000 at a time, and 40,000 ever | Those of retired releases make room. Otherwise the new release is refused. |
 | a table's openings and closings | 16 | Earlier times count as having no receipt, so a rollback or an import asks before it deletes. |
 | a history's terms | 4,096 | A copy that has missed more is not fed until an override. A point without a tag that is older than all of them counts as logged, which holds because any rescue since has judged it. |
-| the terms in an export | 64 | The export cannot be joined with a copy that is further behind. [766](bugs/766-fork-that-the-log-never-saw.md) has what a salvage into a new cluster makes of a short history. |
+| the terms in an export | 64 | `freshet salvage` refuses to join it with a folder that is further behind. A salvage [proves a point older than its history](bugs/1222-salvage-with-a-short-history.md) only by a later one. |
 | the tags of versions | the newest 32,768, and 16 MiB around relays' silences | A point's tag is confirmed when its catalog is logged, and that is kept. A relay's seal is judged only by its term and its run, **so after machines are restored with their memory a loss can go unseen**; see [the entry on tags](tags-around-a-silence.md). |
 | runs of versions | 65,536, or 18 hours of a busy group | The same, by its term alone. |
 | salvages | 8 | An earlier one proves nothing, so `reopen` asks for it again. |

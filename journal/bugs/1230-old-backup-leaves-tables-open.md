@@ -6,3 +6,5 @@
   Behind that lay a second bound. A load began two terms, and after 1,024 terms only one point an hour got one, so no salvage proved the 513th load.
 - **Fix.** The last shared revision now follows from the catalogs' [authors](../bounds-of-memory.md). A load's beginning takes no term, 2,048 may begin in a row, and a point that gets none is proved by the next that does.
 - **Tests.** Without the fix, `TestABackupFromAThousandLoadsAgoLeavesNoTableOpen` found a shared revision of 0, and `TestAPointWithNoTermOfItsOwnIsProvedByTheNextThatHasOne` found only the point's own moment.
+- **On real nodes.** A backup from 1,000 imports ago restored with no table open. In a first run the origin was killed 0.4 s after the last import, and that one table stayed open.
+  I take that for [the known moment](../receipts.md#what-went-wrong-on-the-way) before a receipt's version reaches the regions, since the second run differed by a wait of 3 s.

@@ -5,4 +5,4 @@
 - **Cause.** A beginning was not checked against the stop. Status took every import or trainer on record for one that was running.
 - **Fix.** The origin refuses the beginning, with the error that its publishes would get. Status warns of a live table that hosts refuse, once its load has added no row to the leader's partitions for 30 s.
 - **Cost.** A first load that is merely held up for so long raises the same warning, which tells the operator to wait or to run it again. Hosts do refuse the table meanwhile.
-- **Tests.** `TestAnImportThatARollbackShutsOutOpensNoTable` fails without the first fix. `TestAFirstLoadHasStalledOnceItAddsNoRows` covers the timing of the warning.
+- **Tests.** `TestAnImportThatARollbackShutsOutOpensNoTable` got no refusal of a trainer's beginning without the first fix. `TestAFirstLoadHasStalledOnceItAddsNoRows` covers the timing of the warning.
