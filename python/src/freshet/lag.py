@@ -22,6 +22,10 @@ class Laps:
         if not self._open or self._open[-1][0] < end:
             self._open.append((end, time))
 
+    def lengthen(self, rows: int) -> None:
+        """The table has gained rows, which the cursor may have to pass on any open lap."""
+        self._open = collections.deque((end + rows, began) for end, began in self._open)
+
     def advance(self, rows: int) -> None:
         self._read += rows
         while self._open and self._open[0][0] <= self._read:

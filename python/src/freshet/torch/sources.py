@@ -265,9 +265,11 @@ class EmbeddingRows(Matrix):
             )
         self._weight = weight.detach()
         if len(weight) > self.rows:
-            self._cursor = self.rows  # The new rows go first.
-            self.rows = len(weight)
+            # The cursor keeps its place, or a table that grows often would never be read to its end.
+            before, self.rows = self.rows, len(weight)
+            self._unread_laps.lengthen(self.rows - before)
             self.mark_all()
+            self.mark(torch.arange(before, self.rows, device=weight.device))
         self.notice_edits()
 
     def note_write(self, rows: torch.Tensor) -> None:
