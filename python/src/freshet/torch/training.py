@@ -12,7 +12,9 @@ from typing import Any
 import torch
 from torch import nn
 from torch.nn.modules import module as module_hooks
+from torch.nn.modules.batchnorm import _NormBase
 from torch.nn.utils import parametrize
+from torch.nn.utils.parametrizations import _SpectralNorm
 from torch.optim import SGD, Adagrad, Optimizer, SparseAdam
 from torch.utils.hooks import RemovableHandle, unserializable_hook
 
@@ -530,10 +532,16 @@ class OptimizerMirror(Mirror):
         return weights, buffers
 
     def _trained_weights(self) -> dict[str, list[torch.Tensor]]:
-        """Not those that a forward pass changes, with no update: buffers, and an embedding's under max_norm."""
-        weights = {source.table.name: source.tensors() for source in self._rows if source.module.max_norm is None}
+        """Not those that a forward pass may change, with no update: buffers, and an embedding's under max_norm.
+
+        With no optimizer nothing else would show their updates. Then the trainer's own buffers count, and after a
+        backward pass so do those embeddings.
+        """
+        is_by_hand = self._has_no_optimizer and self._backward_pass >= 0
+        weights = {each.table.name: each.tensors() for each in self._rows if each.module.max_norm is None or is_by_hand}
         for tower in self._layers:
-            weights[tower.table.name] = list(filter(_is_trained, tower.tensors()))
+            own = _own_buffers(tower.module) if self._has_no_optimizer else set()
+            weights[tower.table.name] = [each for each in tower.tensors() if _is_trained(each) or id(each) in own]
         return weights
 
 
@@ -555,6 +563,12 @@ def _parameters(optimizers: Iterable[Optimizer]) -> set[int]:
 
 def _is_trained(tensor: torch.Tensor) -> bool:
     return isinstance(tensor, nn.Parameter) or tensor.requires_grad
+
+
+def _own_buffers(module: nn.Module) -> set[int]:
+    """The ids of all but those in which PyTorch's normalisations keep their statistics."""
+    parts = [part for part in module.modules() if not isinstance(part, _NormBase | _SpectralNorm)]
+    return {id(buffer) for part in parts for buffer in part.buffers(recurse=False)}
 
 
 def _renorms(module: nn.Module) -> bool:

@@ -42,7 +42,7 @@ class Watchdog:
         before = self._checksums
         self.reset()
         self._checksums = {table: list(map(checksum, tensors)) for table, tensors in self._weights().items()}
-        changed = [table for table in before if before[table] != self._checksums[table]]
+        changed = [table for table in before if before[table] != self._checksums.get(table, before[table])]
         if changed:
             raise ValueError(
                 f"the module for table {changed[0]!r} keeps changing, and the mirror sees no moment at which an update "
