@@ -88,9 +88,9 @@ class FirstPublish:
         self._options = options
 
     def imported_tables(self) -> list[str]:
-        """Those into which an import has begun or ended since attach."""
+        """Those into which an import has begun or ended since attach, or whose receipt a drop has taken away."""
         receipts = self._origin.list_receipts(self._tables)
-        return [table for table in self._tables if receipts[table].imported > self._began]
+        return [table for table, receipt in receipts.items() if receipt.imported > self._began or not receipt.revision]
 
     def _found_options(self) -> dict[str, bytes]:
         return {table: self._found[table].options for table in self._tables}

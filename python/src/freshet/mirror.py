@@ -475,9 +475,9 @@ class Mirror:
             raise self._sender.refusal
         for table in self._sender.imported:
             raise _OtherRowsError(
-                f"all changes are published, but an import has written to table {table!r} since attach, so the origin "
-                "may have other rows than the model: to replace them with the model's, attach a new mirror with "
-                'other_run="replace"'
+                f"all changes are published, but an import has written to table {table!r} since attach, or it was "
+                "dropped, so the origin may have other rows than the model: to replace them with the model's, attach a "
+                'new mirror with other_run="replace"'
             )
         if whole and not interrupted and self._options.expired_rows == "refuse":
             self._check_none_expired(seconds_left)

@@ -165,7 +165,7 @@ class Sender:
         self.is_loading = False
         #: By table, the ids that were found after ask_for_expired_rows, unless they are to be published.
         self.expired: dict[str, Ids] = {}
-        #: The tables that an import had written to since attach, as of the last flush.
+        #: The tables that an import had written to since attach, or that were dropped, as of the last flush.
         self.imported: list[str] = []
         #: Names rows that the origin had no room for, as of the last flush.
         self.refusal: CapacityError | None = None
