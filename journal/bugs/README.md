@@ -571,8 +571,12 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1292: [With uneven groups, ids were refused from 59% of the capacity](1292-uneven-groups-fill-early.md)
 - 1422: [Restarted ranks ended a first load early, and hosts answered "not found" for most of the table](1422-restarted-ranks-end-a-first-load-early.md)
 - 1425: [A trainer whose every row was refused left its tables open, and so blocked the way back to the old release](1425-refused-trainer-blocks-the-way-back.md)
+- 1427: [A growing embedding starved its later rows, and its first load ended without them](1427-growing-embedding-starves-its-later-rows.md)
+- 1428: [`flush` and `close` succeeded although a mirrored table had been dropped](1428-flush-succeeds-after-a-drop.md)
 - 1429: [A `Ranker` served a release that had an extra table](1429-ranker-serves-an-extra-table.md) (fixed in part)
 - 1430: [Layers in a plain dict or list were served untrained](1430-layers-in-a-plain-dict.md)
+- 1431: [Updates by hand to an embedding under `max_norm`, or to a buffer, stayed unpublished with no error](1431-updates-by-hand-stay-unpublished.md)
+- 1432: [The live run's own checkpoint was refused, if no trained row was in the sample](1432-own-checkpoint-outside-the-sample.md)
 - 1442: [After a restore, a returning region retired the live release](1442-late-region-retires-the-live-release.md)
 - 1443: [A forced rollback left an emptied table whole](1443-rollback-leaves-an-empty-table-whole.md)
 - 1444: [`reopen` passed a table with `retired: true` that the origin had lost](1444-reopen-passes-a-retired-table.md)
