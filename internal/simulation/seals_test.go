@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"flag"
 	"fmt"
 	"testing"
 	"time"
@@ -21,49 +20,18 @@ func (w *world) withSeals() *world {
 	return w
 }
 
-type heldFrame struct {
-	awaited replica.Awaited
-	since   time.Duration
-}
-
-// awaitsSecondDisk does what packages link and regional do for relays whose disks take no time. It reports whether the first frame must wait.
-func (w *world) awaitsSecondDisk(to *end) bool {
+// saveSealsAhead does what packages link and regional do for a relay whose disk takes no time.
+func (w *world) saveSealsAhead(to *end, frame []byte) {
 	n := to.node
 	if !w.restores || to.peer.Remote.Role != replica.Origin {
-		return false
+		return
 	}
-	for i := range to.inbox {
-		next := &to.inbox[i]
-		if next.arrives > w.now {
-			break
-		}
-		if next.held != nil {
-			continue
-		}
-		next.held, to.heard = &heldFrame{since: w.now}, w.now
-		kept, mustWait := to.peer.KeepSealsAhead(w.clock(n), next.bytes)
-		if kept {
-			w.saveSeals(n)
-		}
-		if mustWait {
-			next.held.awaited = n.replica.AwaitSecondDisk()
+	if kept, _ := to.peer.KeepSealsAhead(w.clock(n), frame); kept {
+		seals, _ := n.replica.Seals()
+		if err := n.cache.SaveSeals(seals); err != nil {
+			w.fatalf("%s: %v", n.Name, err)
 		}
 	}
-	first := to.inbox[0].held
-	may, _ := n.replica.MayTake(first.awaited, w.now-first.since)
-	return !may
-}
-
-func (w *world) saveSeals(n *node) {
-	seals, _ := n.replica.Seals()
-	if err := n.cache.SaveSeals(seals); err != nil {
-		w.fatalf("%s: %v", n.Name, err)
-	}
-	n.replica.SealsSaved(n.cache.SavedSeals())
-}
-
-func init() {
-	flag.DurationVar(&replica.GoAloneAfter, "alone", 0, "how long a relay waits for a second disk; 0 is for ever")
 }
 
 func TestFaultsWhileAnOriginThatSealsIsRestoredFromBackups(t *testing.T) {

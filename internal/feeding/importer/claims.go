@@ -154,11 +154,9 @@ func (n *Node) claimHooks() replica.PeerHooks {
 			defer c.mu.Unlock()
 			delete(c.sent, peer)
 			delete(c.asked, peer)
-			peer.ForgetSecondDisk()
 		},
 		WriteHeader: func(peer *replica.Peer, turn mux.Turn, frame *wire.Frame) {
 			peer.WriteSeals(turn, frame, n.SealsToPassOn(peer))
-			peer.WriteSecondDisk(frame)
 			if peer.Remote.Role != replica.Origin || frame.Ping == 0 {
 				return
 			}
@@ -182,7 +180,6 @@ func (n *Node) claimHooks() replica.PeerHooks {
 		WriteTrailer: func(peer *replica.Peer, frame *wire.Frame) { peer.SealRows(frame, n.SealsForRows(peer)) },
 		ReadHeader: func(now time.Duration, peer *replica.Peer, frame *wire.Frame) {
 			n.KeepSeals(now, peer, frame.Claims)
-			peer.ReadSecondDisk(frame.Claims)
 			if peer.Remote.Role == replica.Origin {
 				if frame.AsksForClaims {
 					c.hearQuestion(now, peer)

@@ -54,25 +54,24 @@ func (o Options) Shape() partition.Shape {
 
 // Node is one process's copies and peers.
 type Node struct {
-	options     Options
-	hooks       Hooks
-	memory      feed.Memory
-	room        Room
-	models      atomic.Pointer[heldModels]
-	sessions    atomic.Uint64 // the last session number used
-	branches    atomic.Uint64 // how many branches the logs of a relay have begun
-	offer       atomic.Pointer[Offer]
-	reach       atomic.Int32
-	catalog     knownCatalog
-	incidents   incidents
-	checkups    checkups
-	freezes     *freeze.Detector
-	receivers   *freeze.Receivers
-	sealing     sealing
-	secondDisks secondDisks
-	sent        sentRows
-	traffic     Traffic
-	ration      mux.Ration
+	options   Options
+	hooks     Hooks
+	memory    feed.Memory
+	room      Room
+	models    atomic.Pointer[heldModels]
+	sessions  atomic.Uint64 // the last session number used
+	branches  atomic.Uint64 // how many branches the logs of a relay have begun
+	offer     atomic.Pointer[Offer]
+	reach     atomic.Int32
+	catalog   knownCatalog
+	incidents incidents
+	checkups  checkups
+	freezes   *freeze.Detector
+	receivers *freeze.Receivers
+	sealing   sealing
+	sent      sentRows
+	traffic   Traffic
+	ration    mux.Ration
 	// begun counts the sessions in which the node has sent to its own site.
 	begun [feed.Beginnings]atomic.Int64
 	// canQuarantine says that the driver has called KeepLostRows.

@@ -105,15 +105,10 @@ func Open(options Options) (*Node, error) {
 	n.Exchange.Pacer, n.Exchange.Credentials = options.Pacer, options.Port.Credentials()
 	n.seals = newSealSaver(func() error {
 		seals, _ := n.Replica.Seals()
-		err := cache.SaveSeals(seals)
-		if err == nil {
-			n.Replica.SealsSaved(cache.SavedSeals())
-		}
-		return err
+		return cache.SaveSeals(seals)
 	}, n.Replica.SetSealsStuck, log)
 	if options.Saving == SaveAlways {
-		n.Exchange.SaveSeals = n.saveSealsTwice
-		n.Replica.OnSealsToSave(func() { n.seals.ask() })
+		n.Exchange.SaveSeals = n.seals.ask
 	}
 	n.Cluster = idcheck.New(options.Replica.Options().Self.Role, cache.ClusterID(), func(id clusterid.ID) error {
 		cache.SetClusterID(id)

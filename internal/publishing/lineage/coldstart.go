@@ -168,18 +168,11 @@ func (l *Refusals) Advance(now time.Duration, relays Relays) (askSince time.Dura
 		start.askedAt = now
 	}
 	start.wait, start.allJudged = l.survey(now, relays)
-	if l.mayDecide() && l.maySpare(now, relays) {
+	if l.mayDecide() && len(start.wait.Relays()) == 0 {
 		start.state = Witnessed
 		return 0
 	}
 	return start.askedAt
-}
-
-// maySpare reports whether the group can do without the relays that it waits for. Every seal is on two disks, so one may be absent.
-func (l *Refusals) maySpare(now time.Duration, relays Relays) bool {
-	wait := l.start.wait
-	oneAbsent := len(wait.Absent) == 1 && len(wait.Relays()) == 1 && len(relays.Regions) > 2 && now-l.start.askedAt >= answerWithin
-	return len(wait.Relays()) == 0 || oneAbsent
 }
 
 // mayDecide reports whether this member leads, has applied all that its group has committed, and has judged every relay in reach.

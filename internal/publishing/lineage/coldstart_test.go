@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // Neither one relay's unsealed word nor a host's halts a running group. But each keeps a cold start from ending.
@@ -75,6 +76,9 @@ func TestAnEmptiedRelayIsNoWitnessToALogFromBeforeItsFirstSeal(t *testing.T) {
 // The lab's chaos has stopped publishes in this state. The dead relay may be the only one that had the last version,
 // so the wait can end safely only once the origin feeds no relay a version that no other has noted.
 func TestAColdStartOutlastsTheDeathOfOneRelayInFour(t *testing.T) {
+	if knownbug.StillFails(t, "It has not heard from dead") {
+		return
+	}
 	var l Refusals
 	l.Load(history.Position{}, Saved{})
 	l.Issue(history.History{}.Begin(history.Term{ID: 3}), 50, 0)

@@ -71,9 +71,6 @@ func (c *Cache) SaveSeals(seals map[int]history.Seals) error {
 	return c.folder.SyncFolder()
 }
 
-// SavedSeals returns what the folder has. It must not run beside SaveSeals.
-func (c *Cache) SavedSeals() map[int]history.Seals { return c.seals }
-
 // LoadAddresses returns what SaveAddresses last wrote, or nil.
 func (c *Cache) LoadAddresses() map[string]bool {
 	if err := loadMap(c, addressesFile, &c.addresses); err != nil {
