@@ -118,7 +118,9 @@ type Conn struct {
 	// ping is the last one received. Marks are dated from it, so it and its arrival are kept twice, and read so that marks look older.
 	ping, pingCopy               uint64
 	pingArrived, pingArrivedCopy time.Duration
-	nextPing                     time.Duration
+	// nextPing is when one is due at the full pace. unansweredPings have been sent since the last frame came; see pings.go.
+	nextPing        time.Duration
+	unansweredPings int
 
 	// See meter.go for these. inFrame says that Next is running, and so may have taken a stream out of its queue.
 	meter            health.Meter
@@ -153,7 +155,7 @@ func (c *Conn) Tick(now time.Duration) {
 	} else {
 		c.meter.Drained(now)
 	}
-	if now >= c.nextPing || c.padsFully() {
+	if c.pingIsDue(now) || c.padsFully() {
 		c.wake()
 	}
 }
@@ -203,6 +205,7 @@ func (c *Conn) Receive(now time.Duration, encoded []byte) error {
 func (c *Conn) receivePing(now time.Duration, frame *wire.Frame, pingSent time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.unansweredPings = 0
 	c.meter.Heard(now)
 	c.meter.Echoed(pingSent)
 	if frame.Ping == 0 {
