@@ -351,7 +351,7 @@ func TestNoBackupIsWitnessedThatLacksWhatARegionHasHad(t *testing.T) {
 				w.start(n)
 			}
 		}
-		for end := w.now + 2*target; w.cold && w.now < end; {
+		for end := w.now + longAbsence; w.cold && w.now < end; {
 			w.run(step)
 		}
 		if !w.cold && highest > backup.version {

@@ -12,4 +12,4 @@
 
 [Those runs](../releases.md) had a group in a cold start, waiting for relays that other faults had hit. `TestAColdStartOutlastsTheDeathOfOneRelayInFour` is expected to fail, and shows that wait. It does not show that nothing else was wrong. The wait is deliberate: to do without one relay, every version would have to be on two relays' disks before either took it.
 
-With today's feeding, no safe fix can exist: the dead relay may be the only one that had a lost version, and the origin sees the same whether it had or not. Saving each seal on two relays first is untried, for lack of time.
+With today's feeding, no safe fix can exist: the dead relay may be the only one that had a lost version, and the origin sees the same whether it had or not. Saving each seal on two relays first [was tried later, and failed](../a-seal-on-two-disks.md).

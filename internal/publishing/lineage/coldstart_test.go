@@ -74,7 +74,7 @@ func TestAnEmptiedRelayIsNoWitnessToALogFromBeforeItsFirstSeal(t *testing.T) {
 }
 
 // The lab's chaos has stopped publishes in this state. The dead relay may be the only one that had the last version,
-// so the wait can end safely only once the origin feeds no relay a version that no other has noted.
+// so the wait could end safely only if a relay that is alone in reach were not fed; see journal/a-seal-on-two-disks.md.
 func TestAColdStartOutlastsTheDeathOfOneRelayInFour(t *testing.T) {
 	if knownbug.StillFails(t, "It has not heard from dead") {
 		return
