@@ -258,6 +258,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Flipping bits at random](random-flips.md)
 - [Witnessing a cold start, and doing without a dead relay](witnessing-a-cold-start.md)
 - [A resume begins an era, and a cold start waits for every relay](a-resume-begins-an-era.md)
+- [A seal on two disks does not let a cold start spare a relay](a-seal-on-two-disks.md)
 - [Keeping tags around a relay's silence](tags-around-a-silence.md)
 - [One restart is no cold start](one-restart-is-no-cold-start.md)
 - [Rescues: no restore, override or salvage destroys a row that still exists](rescues.md)

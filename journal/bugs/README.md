@@ -561,6 +561,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1480: [An export of some of a release's tables was promoted as the whole release](1480-export-of-some-tables-is-promoted.md)
 - 1219: [An import stopped halfway at `origin.capacity`, even if its result fitted](1219-import-stops-at-the-capacity.md)
 - 1224: [A rollback over one huge delete held all its rows in memory](1224-history-in-parts.md)
+- 1225: [One dead relay holds up a cold start, and so stops every region](1225-one-dead-relay-holds-up-a-cold-start.md) (open)
 - 1226: [`promote --when-ready` during a cut failed the lookups that name no release](1226-when-ready-skips-its-check.md)
 - 1227: [Dropped tables cost memory for ever, so a cluster can create only 40,000](1227-drops-are-kept-for-ever.md)
 - 1229: [`retire` deleted a release that rankers read through a host without relays](1229-retire-behind-a-cut.md)
@@ -569,6 +570,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1263: [A removed region's relays took `egress` over its budget](1263-removed-region-passes-the-egress.md)
 - 1281: [Dense layers took hosts and relays far past their memory limit](1281-layers-pass-the-memory-limit.md)
 - 1292: [With uneven groups, ids were refused from 59% of the capacity](1292-uneven-groups-fill-early.md)
+- 1401: [New relays never took over from lost ones, on a thin link with a short target](1401-pings-silence-a-new-relay.md)
 - 1422: [Restarted ranks ended a first load early, and hosts answered "not found" for most of the table](1422-restarted-ranks-end-a-first-load-early.md)
 - 1425: [A trainer whose every row was refused left its tables open, and so blocked the way back to the old release](1425-refused-trainer-blocks-the-way-back.md)
 - 1427: [A growing embedding starved its later rows, and its first load ended without them](1427-growing-embedding-starves-its-later-rows.md)
