@@ -3,7 +3,7 @@
 **Problem.** A cold start [waits for every relay](a-resume-begins-an-era.md#every-relay-is-awaited). Among 192 relays one is likely to be dead after a loss of power, and every region then stops at the bound unless an operator resumes ([bug 1225](bugs/1225-one-dead-relay-holds-up-a-cold-start.md)).
 The one idea left was to save each seal on two relays' disks before either takes its rows. Any one relay could then be spared.
 
-**Outcome.** It was built in `ATTEMPT`, and removed in the next commit. It is safe only if a relay that finds no second disk stops taking rows, and Freshet promises that one relay keeps its shard served.
+**Outcome.** It was built in `2bc56f1f`, and removed in the next commit. It is safe only if a relay that finds no second disk stops taking rows, and Freshet promises that one relay keeps its shard served.
 
 ## What was built
 
