@@ -15,6 +15,9 @@ const (
 // Continuation makes a random number into the id of a term that continues this one.
 func (t Term) Continuation(random uint64) uint64 { return random&^leaderBits | t.ID&leaderBits | 1 }
 
+// Continues reports whether a term was begun by the leader of the one before it.
+func (t Term) Continues(before Term) bool { return areOfOneLeader(t, before) }
+
 // areOfOneLeader reports whether two different terms lead back to one term through continuations.
 func areOfOneLeader(a, b Term) bool {
 	difference := a.ID ^ b.ID

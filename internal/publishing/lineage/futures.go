@@ -84,13 +84,19 @@ func (l *Refusals) showsFork(w Witness) bool {
 	return (w.Proved || w.PastSilence) && w.Claim.Version >= l.past.position.Restamped && l.past.position.Covers(w.Claim)
 }
 
-// isPastSilence reports whether a suspended relay shows, as its own, a seal that is too old to judge and that this log cannot have given it.
+// isPastSilence reports whether a suspended relay shows, as its own, a seal that is too old to judge. Either this log cannot
+// have given it, or it is from the relay's silence, and has lost the tag that would tell two futures apart.
 // That stops its region. It halts nobody else, since a thief could show another relay's good seal so.
 func (l *Refusals) isPastSilence(t exporter.Testimony) bool {
 	entry := l.register[t.Relay]
 	isOwn := t.Kind == wire.Claim_KIND_SEALED && t.Tag != 0
-	if !isOwn || entry.State != Suspended || entry.SilentTo == 0 || t.Version <= entry.SilentTo || t.Version < l.past.position.Restamped {
+	if !isOwn || entry.State != Suspended || entry.SilentTo == 0 || t.Version < max(entry.SilentFrom, l.past.position.Restamped) {
 		return false
+	}
+	if t.Version <= entry.SilentTo {
+		// A member that has all bits of a run's tag has had the tags of its versions too.
+		own, _ := l.past.find(t.Version)
+		return own&tagParts[1] != 0 && halfTag(t.Tag) != 0 && l.past.tags.lacks(t.Version)
 	}
 	return len(l.past.runs) > 0 && t.Version < l.past.run(0).first
 }

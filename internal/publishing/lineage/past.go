@@ -53,7 +53,10 @@ func (p *past) run(i int) run {
 func (p *past) add(term history.Term, beginsTerm bool, version row.Version, entryHash uint64) {
 	hash := p.hash.Get()
 	if beginsTerm {
-		hash, p.tags.runsInTerm = term.ID, 0
+		hash = term.ID
+		if !term.Continues(p.position.Term()) {
+			p.tags.secondsLed = 0
+		}
 	}
 	hash = nextHash(hash, version, entryHash)
 	p.hash = history.Keep(hash)
@@ -67,9 +70,27 @@ func (p *past) add(term history.Term, beginsTerm bool, version row.Version, entr
 		}
 	}
 	p.runs = append(p.runs[max(0, len(p.runs)+1-maxRuns):], newRun(version, version, runTagOf(hash)))
-	if p.tags.runsInTerm = min(p.tags.runsInTerm+1, recentRuns); p.tags.runsInTerm == recentRuns {
-		p.tags.recentFrom = p.run(len(p.runs) - recentRuns).first
+	if !p.beginsSecond(len(p.runs) - 1) {
+		return
 	}
+	if p.tags.secondsLed = min(p.tags.secondsLed+1, recentSeconds); p.tags.secondsLed == recentSeconds {
+		p.tags.recentFrom = p.startOfRecentSeconds()
+	}
+}
+
+// beginsSecond reports whether a run is the first of its second. A load and a recall each begin a further one.
+func (p *past) beginsSecond(i int) bool {
+	return i == 0 || p.run(i).first.Time().Unix() != p.run(i-1).last.Time().Unix()
+}
+
+func (p *past) startOfRecentSeconds() row.Version {
+	at := len(p.runs)
+	for seconds := 0; seconds < recentSeconds && at > 0; {
+		if at--; p.beginsSecond(at) {
+			seconds++
+		}
+	}
+	return p.run(at).first
 }
 
 // find returns as much of a version's tag as is known. inGap says that the log has provably not issued it.

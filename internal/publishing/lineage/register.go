@@ -23,7 +23,7 @@ import (
 // Invariant: if machines are rolled back, a relay's lost seal is of a version whose own tag the log still has,
 // or of a run that began after the snapshot.
 
-// suspendAfter is how long a relay is absent before it is suspended. recentRuns must span more than that.
+// suspendAfter is how long a relay is absent before it is suspended. recentSeconds must be more than that.
 const suspendAfter = 15 * time.Second
 
 // RelayState is a relay's place in the register. The numbers are stored.

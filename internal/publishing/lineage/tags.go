@@ -7,6 +7,7 @@ package lineage
 //   - For each suspended relay, those that were recent at its suspension; see register.go.
 //
 // They are in the group's image, so neither a restart nor a relay's long absence hides a loss.
+// Those of a suspension go only when that relay is back or removed, so the list of relays bounds them.
 
 import (
 	"cmp"
@@ -18,13 +19,13 @@ import (
 )
 
 const (
-	// recentRuns is how many runs of the present term are recent. One begins each second, and a relay that falls silent
-	// is suspended within 20. A new leader begins that wait again, so earlier runs stay recent until its term has so many.
-	recentRuns = 48
+	// recentSeconds is how many of the seconds that have versions are recent. A relay that falls silent is suspended within 20.
+	// A new leader begins that wait again, so earlier versions stay recent until it has led for so many.
+	recentSeconds = 48
 	// fewestTags of the newest are kept in any case, for the seals of hosts whose relays have lost their folders.
 	fewestTags = 1 << 15
-	// mostTags bounds the memory, at 16 MiB. It is over 3 minutes of the busiest group.
-	mostTags = 1 << 20
+	// mostRecentTags bounds their memory while no leader lasts, at 16 MiB. It is over 3 minutes of the busiest group.
+	mostRecentTags = 1 << 20
 	// savedTagBytes is what a tag takes in an image, rounded up.
 	savedTagBytes = 7
 )
@@ -32,9 +33,9 @@ const (
 // versionTags has the tags of some versions, in rising order.
 type versionTags struct {
 	list []taggedVersion
-	// recentFrom is the first recent version, and runsInTerm counts the present term's runs up to recentRuns.
+	// recentFrom is the first recent version, and secondsLed counts the present leader's seconds up to recentSeconds.
 	recentFrom row.Version
-	runsInTerm int
+	secondsLed int
 	// trimAt is the length at which the list is next trimmed.
 	trimAt int
 }
@@ -66,6 +67,11 @@ func (v *versionTags) of(version row.Version) halfTag {
 	return 0
 }
 
+// lacks reports whether a version's tag is gone, and no flipped bit can have hidden it.
+func (v *versionTags) lacks(version row.Version) bool {
+	return v.of(version) == 0 && !slices.ContainsFunc(v.list, func(t taggedVersion) bool { return !t.sound() })
+}
+
 // trimIfDue forgets the tags that no relay can need. It goes through the list only once that has grown by a quarter.
 func (v *versionTags) trimIfDue(relays register) {
 	if len(v.list) < max(v.trimAt, fewestTags+fewestTags/4) {
@@ -80,13 +86,15 @@ func (v *versionTags) trimIfDue(relays register) {
 	}
 	slices.SortFunc(silences, func(a, b Registration) int { return cmp.Compare(a.SilentFrom, b.SilentFrom) })
 	keepFrom := min(v.recentFrom, v.list[len(v.list)-fewestTags].version)
+	if len(v.list) > mostRecentTags {
+		keepFrom = max(keepFrom, v.list[len(v.list)-mostRecentTags].version)
+	}
 	v.list = slices.DeleteFunc(v.list, func(t taggedVersion) bool {
 		for len(silences) > 0 && silences[0].SilentTo < t.version {
 			silences = silences[1:]
 		}
 		return t.version < keepFrom && (len(silences) == 0 || t.version < silences[0].SilentFrom)
 	})
-	v.list = slices.Delete(v.list, 0, max(0, len(v.list)-mostTags))
 	v.trimAt = len(v.list) + len(v.list)/4
 }
 
