@@ -125,6 +125,9 @@ func (c changes) afterOverride(version row.Version, flags uint64) changes {
 	if flags&closesGroup != 0 || c.ClosedAt != 0 {
 		c.ClosedAt = version
 	}
+	if flags&overrideNotesComparisons != 0 {
+		c = c.afterNotesBegin()
+	}
 	c.WrittenBeforeOverride = c.Written
 	c.DeletedBeforeOverride = c.Deleted
 	return c

@@ -48,6 +48,9 @@ func (c changes) digest() uint64 {
 	if c.Salvages.Provisional != 0 {
 		add(c.Salvages.Provisional, 0)
 	}
+	if c.Salvages.Unnoted != 0 {
+		add(c.Salvages.Unnoted, 1)
+	}
 	for _, table := range slices.Sorted(maps.Keys(c.Salvages.Compared)) {
 		add(c.Salvages.Compared[table], uint64(table))
 	}

@@ -3,6 +3,8 @@ package ledger
 // An import, a mirror and a rollback compare the group's rows with what they want, and leave alone those that they find right.
 // Such a row is theirs from then on, though its version is old. So an old version proves that nobody has chosen a row since
 // the fork only if nobody has compared its table since. The group therefore keeps the version of each table's last comparison.
+//
+// Earlier versions of Freshet noted none, so any use of the group before its upgrade counts as a comparison of every table.
 
 import (
 	"encoding/binary"
@@ -55,6 +57,14 @@ func (s salvages) afterComparison(version row.Version, tables []row.Table) salva
 	return s
 }
 
+// afterNotesBegin takes in a term or an override of software that notes comparisons. Only the first changes anything.
+func (c changes) afterNotesBegin() changes {
+	if !c.Salvages.NotesBegan {
+		c.Salvages.NotesBegan, c.Salvages.Unnoted = true, c.Use.ByOthers
+	}
+	return c
+}
+
 // afterDrop forgets the comparisons of tables whose rows are gone.
 func (s salvages) afterDrop(tables []row.Table) salvages {
 	s.Compared = maps.Clone(s.Compared)
@@ -67,5 +77,6 @@ func (s salvages) afterDrop(tables []row.Table) salvages {
 // lastComparison returns the version at which a table was last compared, or its release was rolled back. It may be called at any time.
 func (l *Ledger) lastComparison(table row.Table) row.Version {
 	stop, _ := l.stopOf(table)
-	return max(l.currentChanges().Salvages.Compared[table], stop.At)
+	noted := l.currentChanges().Salvages
+	return max(noted.Compared[table], noted.Unnoted, stop.At)
 }

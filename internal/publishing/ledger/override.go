@@ -14,7 +14,7 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
 )
 
-// These are the flags of an override. Every new one has the first two, and higher bits are ignored. An older entry must be replayed as it was
+// These are the flags of an override. Every new one has all but closesGroup, and higher bits are ignored. An older entry must be replayed as it was
 // first applied, or the publishes that followed it would have other effects this time.
 const (
 	fencesWriters = 1 << iota
@@ -22,6 +22,8 @@ const (
 	rewritesRows
 	// closesGroup keeps writers and regions away until the operator reopens the group; see closed.go.
 	closesGroup
+	// overrideNotesComparisons is termNotesComparisons for a group that is overridden before it has had a leader.
+	overrideNotesComparisons
 )
 
 // maxLostEras is how many eras one override can skip. The era to get above is a relay's
@@ -34,7 +36,7 @@ const maxLostEras = 8
 // The id must be random. lostEra is the highest that a region is known to have reached by a lost log, or zero.
 func OverrideEntry(wall time.Time, id, lostEra uint64) []byte {
 	data := []byte{entry.KindOverride}
-	for _, word := range []uint64{uint64(wall.UnixNano()), id, lostEra, fencesWriters | rewritesRows} {
+	for _, word := range []uint64{uint64(wall.UnixNano()), id, lostEra, fencesWriters | rewritesRows | overrideNotesComparisons} {
 		data = binary.LittleEndian.AppendUint64(data, word)
 	}
 	return data

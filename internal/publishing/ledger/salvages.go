@@ -32,6 +32,9 @@ type salvages struct {
 	Provisional row.Version `json:",omitempty"`
 	// Compared has the version of each table's last comparison; see comparisons.go.
 	Compared map[row.Table]row.Version `json:",omitempty"`
+	// NotesBegan says that comparisons are known to be noted. Unnoted is the group's last use before then, which may have compared any table.
+	NotesBegan bool        `json:",omitempty"`
+	Unnoted    row.Version `json:",omitempty"`
 }
 
 type versionSpan struct{ First, Last row.Version }

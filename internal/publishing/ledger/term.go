@@ -12,7 +12,7 @@ import (
 // TermEntry returns the entry with which a leader names its term. The id must be random.
 func TermEntry(id uint64) []byte { return binary.LittleEndian.AppendUint64([]byte{entry.KindTerm}, id) }
 
-// These are the flags of a term. Every new leader's has the first two. An older entry must be replayed as it was first applied.
+// These are the flags of a term. Every new leader's has all but continuesTerm. An older entry must be replayed as it was first applied.
 const (
 	// keepsRegister says that the leader keeps a register of relays. A log whose
 	// first version follows such an entry has never fed a relay without seals.
@@ -21,6 +21,8 @@ const (
 	renewsAfterRestart
 	// continuesTerm says that the leader is not new; see history.Term.Continuation.
 	continuesTerm
+	// termNotesComparisons says that imports note their comparisons from here on; see comparisons.go.
+	termNotesComparisons
 )
 
 // ContinuingEntry returns the entry after which the next version begins a term. It reports false if the history has no room for one.
@@ -32,7 +34,7 @@ func (l *Ledger) ContinuingEntry(random uint64) ([]byte, bool) {
 
 // RegisteringTermEntry is TermEntry with one more byte, which has the flags.
 func RegisteringTermEntry(id uint64) []byte {
-	return append(TermEntry(id), keepsRegister|renewsAfterRestart)
+	return append(TermEntry(id), keepsRegister|renewsAfterRestart|termNotesComparisons)
 }
 
 // TermID makes a random number into an id, which is never zero. It is even for a term that is after
@@ -74,6 +76,9 @@ func (l *Ledger) nameTerm(body []byte) error {
 	if c := l.changes; flags&renewsAfterRestart != 0 && followsRestart(term) {
 		c.BeforeRestart = l.version
 		l.setChanges(c)
+	}
+	if flags&termNotesComparisons != 0 {
+		l.setChanges(l.changes.afterNotesBegin())
 	}
 	l.setHistory(l.history, term.ID)
 	l.refusals.EndTerm()
