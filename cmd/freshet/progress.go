@@ -16,6 +16,7 @@ func showProgress() (progress *snapshot.Progress, stop func()) {
 	stopping := make(chan struct{})
 	go func() {
 		var shown []sighting
+		var last standstill
 		// Lines come less often as time passes, so that hours of them still fit a log.
 		for pause := time.Second; ; pause = min(pause+pause/8, 30*time.Second) {
 			select {
@@ -31,7 +32,7 @@ func showProgress() (progress *snapshot.Progress, stop func()) {
 				shown = []sighting{{at: stage.Began}}
 			}
 			// The pace is that of the later lines, since a paced import begins with a burst.
-			fmt.Fprintln(os.Stderr, describeStage(stage, shown[(len(shown)-1)*2/3]))
+			fmt.Fprintln(os.Stderr, describeStage(stage, shown[(len(shown)-1)*2/3])+last.describe(time.Now(), stage))
 			shown = append(shown, sighting{time.Now(), stage.Done - stage.Inherited})
 		}
 	}()
@@ -42,6 +43,26 @@ func showProgress() (progress *snapshot.Progress, stop func()) {
 type sighting struct {
 	at   time.Time
 	done float64
+}
+
+// longStandstill is longer than an election.
+const longStandstill = 10 * time.Second
+
+// standstill is how far the work had come when it was last seen to move.
+type standstill struct {
+	stage snapshot.Stage
+	since time.Time
+}
+
+// describe takes in a sighting. It returns a remark if the work has long stood still, and no region holds it back.
+func (s *standstill) describe(now time.Time, stage snapshot.Stage) string {
+	if stage != s.stage || stage.PacedBy != "" {
+		*s = standstill{stage, now}
+	}
+	if waited := now.Sub(s.since); waited >= longStandstill {
+		return fmt.Sprintf(", no progress for %s: if that lasts, see whether `freshet status` shows a group with no leader", waited.Round(time.Second))
+	}
+	return ""
 }
 
 func describeStage(stage snapshot.Stage, earlier sighting) string {

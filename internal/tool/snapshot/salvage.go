@@ -170,6 +170,7 @@ func (m *importer) announceSalvage(ctx context.Context, files *contents) error {
 	if m.DryRun || inUse < 0 {
 		return nil
 	}
+	m.Progress.begin("waiting for every group's leader")
 	request := &freshetv1.RescueRequest{Table: files.tables[inUse].Name, SalvageId: m.salvageID}
 	batch.SumRescue(request)
 	answer, err := callWithTimeout(ctx, m.Origin.Rescue, request)
