@@ -20,19 +20,29 @@ var (
 	lifecycleSeed   = flag.Uint64("lifecycle-seed", 12, "shuffles the steps of TestEveryRowIsRightThroughTheLivesOfTwoModels")
 	lifecycleRounds = flag.Int("lifecycle-rounds", 1, "how often that test takes each step")
 	lifecycleKills  = flag.Bool("lifecycle-kills", false, "has that test also kill trainers in their first publish")
+	lifecycleAge    = flag.Int("lifecycle-age", 70, "the loads before the backup of TestAnOldClusterGoesBackToAnOldBackup, and after it")
 )
 
 // This is one round of the audit's scenario lifecycle, with base as one of the models.
 // With the usual seed, the rescue brings back a drop, a rollback, a completion and a retirement, across a move and a change of relays.
 func TestEveryRowIsRightThroughTheLivesOfTwoModels(t *testing.T) {
+	playLifecycle(t, lifecycle.Options{Rounds: *lifecycleRounds})
+}
+
+// The usual age passes the 64 catalogs, 64 points, 64 terms of an export and 16 openings of a table that are remembered.
+// It takes an age of 2100 to pass the terms that points may begin, and those of a history.
+func TestAnOldClusterGoesBackToAnOldBackup(t *testing.T) {
+	playLifecycle(t, lifecycle.Options{Age: *lifecycleAge})
+}
+
+func playLifecycle(t *testing.T, options lifecycle.Options) {
 	plan := smallest()
 	plan.Binary, plan.Origins = plainBinary, 4
 	plan.Settings = fmt.Sprintf("cluster: e2e\npartitions: 6\ngroups: 3\ntables: %s # base\nmodels:\n  - name: ads\n    tables: %[1]s # ads", lifecycle.Tables)
 	c := &operatedCluster{startWithHistory(t, plan), map[string]string{"base": lifecycle.Tables, "ads": lifecycle.Tables}, nil}
-	lifecycle.Play(t.Context(), c, lifecycle.Options{
-		Seed: *lifecycleSeed, Rounds: *lifecycleRounds, KillsTrainers: *lifecycleKills, Models: [2]string{"base", "ads"},
-		Folder: t.TempDir(), History: testTimeout, RestorePeriod: restorePeriod,
-	})
+	options.Seed, options.KillsTrainers, options.Models = *lifecycleSeed, *lifecycleKills, [2]string{"base", "ads"}
+	options.Folder, options.History, options.RestorePeriod = t.TempDir(), testTimeout, restorePeriod
+	lifecycle.Play(t.Context(), c, options)
 }
 
 // operatedCluster is a lifecycle.Cluster.

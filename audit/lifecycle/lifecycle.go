@@ -59,6 +59,8 @@ type Options struct {
 	Folder string // For checkpoints, exports and salvages.
 	// KillsTrainers adds steps that leave tables open. The same seed then gives another order.
 	KillsTrainers bool
+	// Age is how many loads come before a first backup, and again before its rescue. The rounds follow those.
+	Age int
 	// History is origin.history, and RestorePeriod the time between its restore points.
 	History, RestorePeriod time.Duration
 }
@@ -121,6 +123,9 @@ func Play(ctx context.Context, cluster Cluster, options Options) {
 		asReader: cluster.As("reader"), versions: map[servedRow]uint64{},
 	}
 	o.begin()
+	if o.Age > 0 {
+		o.outliveBackup()
+	}
 	var waiting []step
 	round := round
 	if o.KillsTrainers {

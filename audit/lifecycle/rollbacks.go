@@ -24,6 +24,9 @@ type past struct {
 
 func (p past) time() string { return p.at.UTC().Format(time.RFC3339) }
 
+// isForgotten reports whether the origin may no longer know that the release was whole. It remembers 16 openings and closings of a table.
+func (p past) isForgotten() bool { return p.now.loads-p.then.loads >= 16/2 }
+
 // drawPast returns a release that has changed since a restore point which is well within the history.
 func (o *operator) drawPast() (p past, found bool) {
 	point, found := draw(o.random, o.points, func(s snapshot) bool {
@@ -56,7 +59,7 @@ func (o *operator) exportPast() bool {
 		return false
 	}
 	then := *p.then
-	if then.receipts == whole && isServed(p.now) && p.now.filled.After(p.at) {
+	if then.receipts == whole && (isServed(p.now) && p.now.filled.After(p.at) || p.isForgotten()) {
 		then.receipts = unsure
 	}
 	o.write(export{snapshot: snapshot{p.at, map[string]*release{then.name: &then}}}, "--release", p.now.name, "--at", p.time())
@@ -77,7 +80,7 @@ func (o *operator) rollBack() bool {
 	case p.then.receipts == open, p.wouldCutBack(p.now):
 		o.runRefused(string(p.then.receipts), command...)
 		o.run(append(command, "--force")...)
-	case p.mayBePartial(p.now), p.then.receipts == unsure:
+	case p.mayBePartial(p.now), p.then.receipts == unsure, p.isForgotten():
 		o.runOrConfirm("--force", command...)
 	default:
 		o.run(command...)
@@ -87,6 +90,7 @@ func (o *operator) rollBack() bool {
 	} else if p.now.receipts != whole {
 		p.now.receipts = unsure
 	}
+	p.now.loads++
 	p.now.tables = p.then.tables.clone()
 	o.compareOrigin()
 	o.run("rollback", "--release", p.now.name, "--resume-writers")

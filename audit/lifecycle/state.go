@@ -90,6 +90,8 @@ type release struct {
 	dropped     time.Time // When one of its tables last was.
 	filled      time.Time // When it was last imported into while live nowhere.
 	receipts    wholeness
+	// loads counts those that have ended, with rollbacks.
+	loads int
 }
 
 // servedName is a table's name for hosts, and for `freshet drop`.
@@ -101,6 +103,7 @@ func (r *release) fullName(table string) string {
 }
 
 func (r *release) noteImport() {
+	r.loads++
 	if r.stage != live {
 		r.filled = time.Now()
 	}
