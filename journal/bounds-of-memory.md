@@ -23,7 +23,7 @@ The rows down to "removed relays" have changed. The others were read, and not te
 | a table's openings and closings | 16 | Earlier times count as having no receipt, so a rollback or an import asks before it deletes. |
 | a history's terms | 4,096 | A copy that has missed more is not fed until an override. A point without a tag that is older than all of them counts as logged, which holds because any rescue since has judged it. |
 | the terms in an export | 64 | `freshet salvage` refuses to join it with a folder that is further behind. A salvage [proves a point older than its history](bugs/1222-salvage-with-a-short-history.md) only by a later one. |
-| the tags of versions | the newest 32,768, and 16 MiB around relays' silences | A point's tag is confirmed when its catalog is logged, and that is kept. A relay's seal is judged only by its term and its run, **so after machines are restored with their memory a loss can go unseen**; see [the entry on tags](tags-around-a-silence.md). |
+| the tags of versions | the newest 32,768, the last 48 seconds' up to 16 MiB, and those around each relay's silence | A point's tag is confirmed when its catalog is logged, and that is kept. A suspended relay whose tag is gone is not fed. A host's seal is judged only by its term and its run, **so after machines are restored with their memory a loss can go unseen**; see [1223](bugs/1223-pushed-out-tags-hide-a-loss.md). |
 | runs of versions | 65,536, or 18 hours of a busy group | The same, by its term alone. |
 | salvages | 8 | An earlier one proves nothing, so `reopen` asks for it again. |
 | the versions that salvages took | 4,096 spans | Earlier rows count as perhaps salvaged, so the import leaves them in doubt. |
@@ -33,6 +33,11 @@ The rows down to "removed relays" have changed. The others were read, and not te
 | times at which versions followed no clock | 16 spans | Older ones are joined, so more times are refused for a rollback. |
 | eras that one override skips | 8 | It takes another override. |
 | a node's `set-aside-N` folders | 8 | It follows no further override until there is room. |
+
+## An old cluster
+
+`TestAnOldClusterGoesBackToAnOldBackup` takes 70 loads in two models, with a release, a rollback and elections, before a backup and as many after it. It then rescues the origin, and goes back to an export of the backup's age.
+It met one refusal: a rollback over eight loads of a table passes the 16 openings and closings, and asks for `--force` if it would delete rows. A table that is loaded every minute reaches that in daily work. The test plays no upgrade.
 
 ## Ancestors: the options
 

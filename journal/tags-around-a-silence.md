@@ -32,7 +32,7 @@ A relay that has been away for 15 s waits for one log entry before it is fed, al
 - Nothing shows the loss until a relay or host that is ahead reaches the origin. That is in the fault model.
 - Runs are forgotten after 65,536 seconds with publishes. A suspended relay whose own seal is from then, and is above its suspension, is reported as ahead, and its region is not fed. That halts no group, since a thief could show another relay's seal so.
   `TestARelayIsNotFedOnASealThatTheGroupCanNoLongerJudge` has it.
-- A relay's window is dropped if later silences fill the 16 MiB. That takes four at different times, all unended, in the busiest group. Its seal is then judged by its run alone.
+- A relay's window was dropped if later silences filled the 16 MiB, and its seal was then judged by its run alone. [Windows now stay](bugs/1223-pushed-out-tags-hide-a-loss.md).
 - A host's seal is judged by its own tag only within its relay's window, or the newest 32,768 versions. Beyond that it takes the loss of the relays' folders too, which is in the fault model.
 
 ## If the lost future went on to an election

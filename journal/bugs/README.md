@@ -560,10 +560,13 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1232: [Restores failed when done as the manual and the errors say](1232-restores-fail-as-printed.md)
 - 1480: [An export of some of a release's tables was promoted as the whole release](1480-export-of-some-tables-is-promoted.md)
 - 1219: [An import stopped halfway at `origin.capacity`, even if its result fitted](1219-import-stops-at-the-capacity.md)
+- 1223: [A merge undid an import or a rollback that had noted no comparison](1223-merge-undoes-an-unnoted-rollback.md) (fixed in part)
+- 1223: [A loss went unseen once a relay's tags had been pushed out](1223-pushed-out-tags-hide-a-loss.md) (fixed in part)
 - 1224: [A rollback over one huge delete held all its rows in memory](1224-history-in-parts.md)
 - 1225: [One dead relay holds up a cold start, and so stops every region](1225-one-dead-relay-holds-up-a-cold-start.md) (open)
 - 1226: [`promote --when-ready` during a cut failed the lookups that name no release](1226-when-ready-skips-its-check.md)
 - 1227: [Dropped tables cost memory for ever, so a cluster can create only 40,000](1227-drops-are-kept-for-ever.md)
+- 1228: [Rescues refuse a whole salvage, or strand a release](1228-rescues-that-refuse-whole-salvages.md) (open)
 - 1229: [`retire` deleted a release that rankers read through a host without relays](1229-retire-behind-a-cut.md)
 - 1233: [Restored rows lost their priority, and a returning node its history](1233-rollbacks-priority-and-copies.md)
 - 1262: [As shipped, with no capabilities, nodes answered other sites](1262-unprivileged-nodes-answer-other-sites.md)

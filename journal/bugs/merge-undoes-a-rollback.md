@@ -12,6 +12,6 @@
 
 **Cost.** An import of any table puts the lost rows of all tables in doubt, and the operator has to choose with `--doubtful`. Checkpoints have a new field, and one writer's name is taken.
 
-**Left.** An import by an earlier release's command leaves no mark, nor does a rollback by a program of one's own that skips equal rows.
+**Left.** An import by an earlier release's command leaves no mark, nor does a rollback by a program of one's own that skips equal rows. [The first now counts as a comparison](1223-merge-undoes-an-unnoted-rollback.md).
 
 **Outcome.** Any opened writer now puts a salvage in doubt, and nothing is merged unasked. [The design](../no-guess-between-histories.md).
