@@ -7,20 +7,26 @@ land over a batch that began later, each batch takes a place among those of its 
 - One that gives way leaves out the rows that a later batch has published meanwhile. It sends those for which the later
   batch has failed.
 
-A load gives way, since it may take hours. So does a batch that is interrupted by a handler which publishes.
+A load gives way, since it may take hours. So does a batch that is interrupted by a handler which publishes. A handler
+may also wait for another thread's batch, so none waits for long on work that only the main thread can finish.
 Nothing here takes a lock on the caller's thread, since such a handler would wait for it for ever.
 """
 
 import contextlib
 import queue
 import threading
+import time
+from collections.abc import Iterator
 
 import numpy as np
 from numpy.typing import NDArray
 
 from freshet.arrays import Ids, Positions
 from freshet.batch import Batch
-from freshet.lane import Answer, Part, seconds_until, versions_in
+from freshet.lane import Answer, Part, versions_in
+
+#: How long a batch waits for one that a signal's handler may be holding up, unless that is over half of its time.
+_PATIENCE = 0.5
 
 
 class Place:
@@ -31,6 +37,8 @@ class Place:
         self._thread = threading.get_ident()
         self._earlier: list[Place] = []
         self._gives_way, self._is_released = is_load, False
+        #: Whether a handler would hold it up just now.
+        self._needs_main_thread = self._thread == threading.main_thread().ident
         #: It gets a token once later batches may go on. Each waiter puts that back.
         self._gate: queue.SimpleQueue[None] = queue.SimpleQueue()
         #: By group. Each is under the lock of that group's lane.
@@ -41,8 +49,7 @@ class Place:
         places = list(self._places)
         for other in places[: places.index(self)]:
             if other._thread == self._thread:  # It cannot go on before this call has returned.
-                other._gives_way = True
-                other._gate.put(None)
+                other._give_way()
             if other._table == self._table:
                 self._earlier.append(other)
 
@@ -54,13 +61,33 @@ class Place:
         self._gate.put(None)
         self._earlier = []
 
-    def await_turn(self, deadline: float) -> None:
-        """Returns once all that are ahead give way, or at the deadline, after which no lane takes the batch's parts."""
-        for other in self._earlier:
-            if not other._gives_way and not other._is_released:
-                with contextlib.suppress(queue.Empty):
-                    other._gate.put(other._gate.get(timeout=seconds_until(deadline)))
-        self._earlier = [other for other in self._earlier if not other._is_released]
+    @contextlib.contextmanager
+    def turn(self, deadline: float) -> Iterator[None]:
+        """Begins once all that are ahead give way, or at the deadline, after which no lane takes the batch's parts.
+
+        It must be entered where no signal can reach it.
+        """
+        needed, self._needs_main_thread = self._needs_main_thread, False
+        try:
+            patience = min(_PATIENCE, (deadline - time.monotonic()) / 2)
+            for other in self._earlier:
+                other._await_way(patience, deadline)
+            self._earlier = [other for other in self._earlier if not other._is_released]
+            yield
+        finally:
+            self._needs_main_thread = needed
+
+    def _await_way(self, patience: float, deadline: float) -> None:
+        while not self._gives_way and not self._is_released and (left := deadline - time.monotonic()) > 0:
+            try:
+                self._gate.put(self._gate.get(timeout=min(patience, left)))
+            except queue.Empty:
+                if self._needs_main_thread:
+                    self._give_way()
+
+    def _give_way(self) -> None:
+        self._gives_way = True
+        self._gate.put(None)
 
 
 class Passage:

@@ -59,6 +59,7 @@ class Publisher:
     It retries through failures and changes of leader, for timeout seconds in each call or without end for None.
     Each batch takes effect at most once, and a table's batches take effect in the order in which their calls began.
     None waits for an earlier bulk batch, which leaves out what later ones have published, and returns their versions.
+    So does a batch of the main thread that has kept another waiting for half a second, as a signal's handler may.
     One that has raised an error may have been published, but never over a publish of any writer that begins later.
     """
 
@@ -231,18 +232,18 @@ class Publisher:
     def _queue(self, batch: Batch, first: int, receipt: Receipt, place: Place) -> None:
         """Queues the receipt's rows from first on."""
         deadline = receipt._deadline
-        place.await_turn(deadline)
-        turn = Turn(deadline)
-        for group, rows, packed in batch.pack(self._partitions, len(self._lanes)):
-            part = Part(self._stamp, packed, deadline, batch.withdrawn, turn)
-            # A load's rows would use the room that is kept for training, and cross the links long after their grant.
-            receipt._push(
-                self._lanes[group],
-                part,
-                rows + first if first else rows,
-                may_overflow=not batch.bulk,
-                passage=Passage(place, group, batch, rows),
-            )
+        with place.turn(deadline):
+            turn = Turn(deadline)
+            for group, rows, packed in batch.pack(self._partitions, len(self._lanes)):
+                part = Part(self._stamp, packed, deadline, batch.withdrawn, turn)
+                # A load's rows would use the room kept for training, and cross the links long after their grant.
+                receipt._push(
+                    self._lanes[group],
+                    part,
+                    rows + first if first else rows,
+                    may_overflow=not batch.bulk,
+                    passage=Passage(place, group, batch, rows),
+                )
 
     def _queue_paced(self, batch: Batch, receipt: Receipt, place: Place) -> None:
         """Queues each part once the regions have room for it. The waits for room do not count against the timeout."""

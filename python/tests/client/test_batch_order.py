@@ -1,5 +1,6 @@
 """A table's batches take effect in the order in which their calls began, however long one takes to be queued."""
 
+import operator
 import signal
 import threading
 import time
@@ -8,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
+import freshet.publisher
 from freshet import GuardError, Publisher
 from freshet.local import Cluster
 
@@ -109,3 +111,27 @@ def test_a_lane_goes_on_at_once_after_a_refusal(publisher, monkeypatch):
     for receipt in receipts:
         with pytest.raises(GuardError):
             receipt.wait()
+
+
+@pytest.mark.parametrize("interrupted", ["Publisher.round", "Place.release"])
+def test_a_handler_may_wait_for_another_threads_batch(publisher, monkeypatch, interrupted):
+    target = f"freshet.publisher.{interrupted}"
+    real = operator.attrgetter(interrupted)(freshet.publisher)
+
+    def interrupt(*arguments, **options):
+        monkeypatch.setattr(target, real)
+        signal.raise_signal(signal.SIGUSR1)
+        return real(*arguments, **options)
+
+    def handler(*_):
+        with ThreadPoolExecutor() as pool:
+            pool.submit(publisher.publish, "users", IDS[500:], rows(IDS[500:], 2)).result()
+
+    publisher.timeout = 20
+    before = signal.signal(signal.SIGUSR1, handler)
+    monkeypatch.setattr(target, interrupt)
+    try:
+        assert publisher.publish("users", IDS, rows(IDS, 1)).all()
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+    assert values_at_the_origin(publisher) == [1] * 500 + [2] * 500
