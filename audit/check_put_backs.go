@@ -8,12 +8,12 @@ import "slices"
 // winner's value, and nobody ever sees the loser's (docs/guarantees.md, "Writers that share a row").
 // This file says when that can explain an answer. Nothing else lets a value come back under a later version.
 
-// noteSightings records which versions of each row some answer had, with which value.
+// noteSightings records which versions of each row some answer had, with which value or as "not found".
 func (v *findings) noteSightings() {
 	v.sighted = map[Seen]bool{}
 	for _, a := range v.Answers {
 		for _, s := range a.Rows {
-			if s.Hash != 0 {
+			if s.Version != 0 {
 				v.sighted[s] = true
 			}
 		}

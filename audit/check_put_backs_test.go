@@ -27,6 +27,7 @@ func TestAValueMayComeBackOnlyJustAfterAWriteThatOverlappedItsOwn(t *testing.T) 
 		{"the loser began after the winner had ended", []*Batch{winner, write("far", 13, 14, lost, 20)}, []Seen{{0, 21, won}}, false},
 		{"both are of one writer", []*Batch{winner, write("near", 10, 14, lost, 20)}, []Seen{{0, 21, won}}, false},
 		{"the loser's value was served", []*Batch{winner, loser}, []Seen{{0, 20, lost}, {0, 21, won}}, false},
+		{"the loser's delete was served", []*Batch{winner, write("far", 10, 14, 0, 20)}, []Seen{{0, 20, 0}, {0, 21, won}}, false},
 		{"a later write came between", []*Batch{winner, write("near", 13, 13, third, 15), loser}, []Seen{{0, 21, won}}, false},
 		{"it is not found at the loser's version", []*Batch{deleter, loser}, []Seen{{0, 20, 0}}, false},
 		{"the delete had ended before the loser began", []*Batch{deleter, write("far", 13, 14, lost, 20)}, []Seen{{0, 25, 0}}, false},
