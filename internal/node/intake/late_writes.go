@@ -153,6 +153,9 @@ func refuseAfter(judged time.Duration, done func(ledger.Outcome)) {
 
 // entryFor returns what joins the log in place of a checksummed publish. It makes the new checksum before it lets go of the old.
 func entryFor(verdict overtaking.Verdict, checksummed []byte, parsed entry.Publish) ([]byte, error) {
+	if verdict.Action == overtaking.Log && verdict.Ticket == 0 {
+		return checksummed, nil
+	}
 	if verdict.Action == overtaking.Refuse {
 		// Its client sends it again without a pause, so even this refusal waits for the log.
 		return group.WithChecksum(entry.EncodeLapse(0)), nil

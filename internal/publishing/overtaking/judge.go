@@ -39,6 +39,7 @@ type Judge struct {
 	// named has the rows of each request, as of when it got its rank.
 	named   recentRows
 	tickets map[requestName]*ticket
+	logged  lastLogged
 	// refused has each writer's last request, if that was refused. What was sent behind it cannot land, and so may as well get its ticket.
 	refused      map[writerInEpoch]refusedRun
 	newestTicket row.Version
@@ -56,7 +57,7 @@ type refusedRun struct {
 // NewJudge returns the judge for a term that has just begun.
 func NewJudge() *Judge {
 	return &Judge{
-		named: recentRows{keepFor: keepNamesFor}, tickets: map[requestName]*ticket{},
+		named: recentRows{keepFor: keepNamesFor}, tickets: map[requestName]*ticket{}, logged: lastLogged{},
 		refused: map[writerInEpoch]refusedRun{}, barriers: newBarriers(),
 	}
 }
@@ -130,7 +131,7 @@ func (j *Judge) judge(now time.Duration, r request, isBehindRefusal bool, rowsBe
 		t.keepFor(now, r)
 	}
 	switch state := t.current(); {
-	case state == spent:
+	case state == spent, j.logged.wasPublished(r):
 		return Verdict{} // a repeat changes nothing
 	case j.barriers.shutOut(now, r):
 		return Verdict{Action: Refuse}
@@ -138,7 +139,7 @@ func (j *Judge) judge(now time.Duration, r request, isBehindRefusal bool, rowsBe
 		return Verdict{Ticket: t.version, Answered: t.noteUse}
 	case !isBehindRefusal && !j.named.overtook(r):
 		j.named.add(now, r)
-		return Verdict{}
+		return Verdict{Answered: j.logged.note(now, r)}
 	case state != void:
 		// It may have been sent after the ticket, since its time is only a lower bound. A new ticket could then do the same to every copy.
 		return Verdict{Action: Refuse}
@@ -156,6 +157,7 @@ func (j *Judge) judge(now time.Duration, r request, isBehindRefusal bool, rowsBe
 func (j *Judge) Forget(now time.Duration) (floor row.Version) {
 	j.named.forget(now)
 	j.barriers.forget(now)
+	j.logged.forget(now)
 	maps.DeleteFunc(j.refused, func(_ writerInEpoch, run refusedRun) bool { return now > run.at+keepNamesFor })
 	var oldest row.Version
 	for name, t := range j.tickets {

@@ -1,6 +1,7 @@
 package overtaking
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -398,5 +399,20 @@ func BenchmarkAdmit(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/50, "ns/row")
 		})
+	}
+}
+
+// A plain Publish is sent again whole if any group has refused its part. Were the other parts refused in their turn, it could take a copy for each group.
+func TestARepeatOfAFirstCopyIsNotRefusedIfThatWasPublished(t *testing.T) {
+	for _, failure := range []error{nil, errors.New("it has expired in the queue")} {
+		r, p := newRacetrack(), publishOf("plain", 1, writes(items, 1))
+		if first := r.Admit(r.now, p, r.now); first.Answered != nil {
+			first.Answered(1, failure)
+		}
+		repeat := r.sendPublish(p)
+		r.send("fast", writes(items, 1))()
+		if refused := repeat().refuses(); refused != (failure != nil) {
+			t.Errorf("after the outcome %v, the repeat is refused: %v", failure, refused)
+		}
 	}
 }
