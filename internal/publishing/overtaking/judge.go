@@ -39,6 +39,7 @@ type Judge struct {
 	// named has the rows of each request, as of when it got its rank.
 	named   recentRows
 	tickets map[requestName]*ticket
+	room    claimRoom
 	logged  lastLogged
 	// refused has each writer's last request, if that was refused. What was sent behind it cannot land, and so may as well get its ticket.
 	refused      map[writerInEpoch]refusedRun
@@ -143,10 +144,11 @@ func (j *Judge) judge(now time.Duration, r request, isBehindRefusal bool, rowsBe
 	case state != void:
 		// It may have been sent after the ticket, since its time is only a lower bound. A new ticket could then do the same to every copy.
 		return Verdict{Action: Refuse}
-	case rowsBehind > mostRowsBehind:
+	case rowsBehind > mostRowsBehind, !j.room.has(now, r.Len()):
 		return Verdict{Action: Refuse}
 	}
 	t = newTicket(now, r)
+	j.room.take(t, r.Len())
 	j.tickets[r.name()] = t
 	j.named.add(now, r)
 	return Verdict{Action: Claim, Answered: t.noteClaim}
@@ -158,6 +160,7 @@ func (j *Judge) Forget(now time.Duration) (floor row.Version) {
 	j.named.forget(now)
 	j.barriers.forget(now)
 	j.logged.forget(now)
+	j.room.forget(now)
 	maps.DeleteFunc(j.refused, func(_ writerInEpoch, run refusedRun) bool { return now > run.at+keepNamesFor })
 	var oldest row.Version
 	for name, t := range j.tickets {

@@ -416,3 +416,19 @@ func TestARepeatOfAFirstCopyIsNotRefusedIfThatWasPublished(t *testing.T) {
 		}
 	}
 }
+
+// The members let the older half of too many claims lapse. Under overload every ticket would then lapse before its copy came.
+func TestNoMoreRowsAreClaimedThanTheMembersKeepAndADeadTrainerHoldsItsShareOnlyBriefly(t *testing.T) {
+	r := newRacetrack()
+	rows := writes(items, run(0, mostClaimedRows/4)...)
+	overtaken := func(writer string) Action {
+		arrive := r.send(writer, rows)
+		r.send("fast", writes(items, 1))()
+		return arrive().Action
+	}
+	got := []Action{overtaken("killed"), overtaken("slow"), overtaken("third"), overtaken("slow"), overtaken("third"), overtaken("fourth")}
+	r.now += keepNamesFor
+	if got, want := append(got, overtaken("fourth")), []Action{Claim, Claim, Refuse, Log, Claim, Refuse, Claim}; !slices.Equal(got, want) {
+		t.Errorf("the actions were %v, want %v", got, want)
+	}
+}
