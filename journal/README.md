@@ -95,6 +95,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A slow node delays only its own rows](queues-for-each-node.md)
 - [An overtaken row never lands](late-writes.md), which tickets replaced
 - [Writers that share a row are ordered by tickets](tickets.md)
+- [Tries against tickets, and the order of batches](tries-against-tickets-and-batch-order.md)
 - [Room to rebuild the path of a row](room-for-the-data-path.md)
 - [Retries, order and fences are decided when an entry is applied](safe-retries.md)
 - [Comparing the origin's members](comparing-the-members.md)

@@ -35,7 +35,7 @@ A model first tried these in a throw-away random model of one group, in which th
 - **Comparisons are spaced only for a request that has been shut out twice.** A killed trainer's requests arrive once, so they delay no successor.
 - **A tie with the term's beginning is refused.** The old check let a request pass that was sent in the very millisecond in which a leader began. The new simulation lost a comparison that way, at seed 862.
 - **The floor is an entry of its own,** proposed once a second. Riding on claims, it would never have ended the last ones.
-- **The ranks are capped at 524,288 rows a group,** by letting the oldest tickets lapse. Refusing new claims at the cap was the first idea, but then one dead trainer's ticket would have stopped everybody else.
+- **The ranks are capped at 524,288 rows a group,** by letting the oldest tickets lapse. Refusing new claims at the cap was the first idea, but then one dead trainer's ticket would have stopped everybody else. Lapsing alone [collapsed under overload](bugs/1531-tickets-lapse-under-overload.md), so the leader now does both.
 
 ## Tests
 

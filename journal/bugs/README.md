@@ -597,6 +597,9 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1481: [After a restore, the retired and empty first release could be promoted](1481-empty-first-release-is-promoted.md)
 - 1510: [A retired release's rollback never ended](1510-rollback-of-a-retired-release.md)
 - 1511: [A removed region kept an earlier, longer bound in force](1511-removed-region-keeps-a-bound.md)
+- 1530: [A signal's handler that joined a worker thread made that thread's publish time out](1530-handler-that-joins-a-worker.md)
+- 1531: [Under overload, tickets lapsed before they were used](1531-tickets-lapse-under-overload.md)
+- 1532: [A plain `Publish` could take a copy for each group](1532-plain-publish-takes-a-copy-for-each-group.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
