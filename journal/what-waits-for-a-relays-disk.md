@@ -32,6 +32,6 @@ A checkpoint now comes 250 ms after the last one began, and ahead of all others.
 
 ## What it costs
 
-- Large layers now reach the disk, at up to the rate at which they cross the link. A partition's log can hold a tenth of a target of them before its next checkpoint, and a start replays them all.
+- Large layers now reach the disk, at up to the rate at which they cross the link. A partition's log could hold a tenth of a target of them, which [was a bug](bugs/1540-a-busy-layer-fills-a-relays-disk.md).
 - The steps are no longer gathered in a buffer that is used again, so they are garbage of the stream's own size. The two copies that were made under the lock are gone.
 - A disk that stalls can take up to 1 GB more memory, and as much again for the write that is under way.
