@@ -26,7 +26,7 @@ We measured only all of this together: six layers of 40 MB took a relay to 805 M
 
 ## Not done
 
-- A large layer can wait long behind smaller ones, if those keep all the room busy.
+- A large layer could wait for ever behind smaller ones, which [was a bug](bugs/1541-small-layers-starve-a-large-one.md).
 - A relay keeps a replaced layer for as long as a slow host is being sent it. That is measured, so the relay waits and is not killed.
 - The answers to lookups of layers have only their own fixed limit, and an origin node reserves nothing.
 - Room is still the limit less this process's own resident size, whatever else shares its control group.

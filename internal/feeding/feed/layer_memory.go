@@ -36,6 +36,9 @@ func (c Context) WithLayerMemory(buffer []byte) Context {
 	return c
 }
 
+// LayerBytesUnderWay returns the memory of the layers of which only part has arrived.
+func (r *Receiver) LayerBytesUnderWay() int64 { return int64(cap(r.layer) + cap(r.inherited.bytes)) }
+
 // assemblyFor returns an empty assembly that has room for the layer which a piece begins.
 func (m layerMemory) assemblyFor(piece *wire.Piece) (assembly, error) {
 	switch {

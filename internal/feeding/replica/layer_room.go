@@ -33,5 +33,16 @@ func (c *Copy) ReserveLayer(context feed.Context, message *wire.Message) feed.Co
 	return context.WithLayerMemory(c.Node.room.Allocate(claimant, size))
 }
 
+// LayerBytesUnderWay returns the memory into which sessions are receiving layers. It takes the lock.
+// A part that has outlived its session does not count, since it may stay for as long as its sender is away.
+func (c *Copy) LayerBytesUnderWay() (bytes int64) {
+	c.RLock()
+	defer c.RUnlock()
+	for _, in := range c.Inbound {
+		bytes += in.Receiver.LayerBytesUnderWay()
+	}
+	return bytes
+}
+
 // waitsForLayerRoom reports whether a new session would end as the last did.
 func (c *Copy) waitsForLayerRoom() bool { return c.Node.room != nil && c.Node.room.Waits(c) }

@@ -82,3 +82,58 @@ func TestSmallClaimsGoOnInHalfOfTheMarginOnceRowsHaveStopped(t *testing.T) {
 		t.Errorf("%d claims of 10 MB were granted, and that memory is short is %v", granted, r.Short())
 	}
 }
+
+func TestSmallClaimsThatOverlapDoNotKeepALargeOneOut(t *testing.T) {
+	r := roomWith(115) // which has room for 40 MB and 10 more
+	if !r.take(0, 20) || !r.take(1, 20) || r.take("large", 40) {
+		t.Fatal("two small claims should leave no room for the large one")
+	}
+	// Each transfer that ends is followed by another, if that is granted.
+	for underWay, ended := int64(2), 0; r.Waits("large"); ended++ {
+		if ended > 10 {
+			t.Fatalf("the large claim still waits after %d small ones", ended)
+		}
+		underWay--
+		r.free += 20 * megabyte
+		r.SetUnderWay(underWay * 20 * megabyte)
+		if r.Measure(); r.take(ended%2, 20) {
+			underWay++
+		}
+		if r.take(nil, 1) {
+			t.Fatal("a claim that is not worth waiting for has passed the line")
+		}
+		r.SetUnderWay(underWay * 20 * megabyte)
+		r.Measure()
+	}
+	if !r.take("large", 40) {
+		t.Error("the large claim was refused in its turn")
+	}
+}
+
+func TestAClaimThatWillNotFitAfterTheTransfersUnderWayHoldsUpNobody(t *testing.T) {
+	r := roomWith(115)
+	if !r.take(0, 20) || r.take("large", 60) {
+		t.Fatal("there should be room for just the small claim")
+	}
+	r.SetUnderWay(20 * megabyte)
+	if r.Measure(); !r.take(1, 20) {
+		t.Error("room is kept for a claim that can never fit")
+	}
+}
+
+func TestLayersThatAreUnderWayDoNotStopRows(t *testing.T) {
+	const garbage = 12
+	r := roomWith(150)
+	for underWay := int64(10); r.take(underWay, 10); underWay += 10 {
+		r.SetUnderWay(underWay * megabyte)
+		r.Measure()
+	}
+	r.free -= garbage * megabyte
+	if r.Measure(); r.Short() {
+		t.Errorf("rows have stopped, though they have 150 MB when no layer is under way")
+	}
+	r.free = 31 * megabyte
+	if r.Measure(); !r.Short() {
+		t.Error("rows may take more than half of the margin")
+	}
+}

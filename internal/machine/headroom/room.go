@@ -39,6 +39,7 @@ type Room struct {
 	reserved  atomic.Int64
 	reserving sync.Mutex
 	line      line
+	underWay  atomic.Int64
 }
 
 // space is the result of a measurement, in bytes. Each field is that of the pool which allows least.
@@ -73,13 +74,13 @@ func (r *Room) Take(bytes int64) {
 // One goroutine must call it now and then, or no shortage ends, and no claim gets its turn.
 func (r *Room) Measure() (bytes float64) {
 	left := r.measure(readingLasts)
-	if anyWaits := r.line.deal(r.now(), left); r.collector != nil {
+	if anyWaits := r.line.deal(r.now(), left, r.underWay.Load()); r.collector != nil {
 		if anyWaits {
 			r.collector.reclaim()
 			left = r.measure(0)
-			r.line.deal(r.now(), left)
+			r.line.deal(r.now(), left, r.underWay.Load())
 		}
-		r.collector.confine(left.forRows)
+		r.collector.confine(left.beyondMargin)
 	}
 	return max(left.forRows, 0)
 }
@@ -88,6 +89,7 @@ func (r *Room) measure(age time.Duration) space {
 	r.measuring.Lock()
 	defer r.measuring.Unlock()
 	reserved := float64(r.reserved.Load()) // before the reading, so that what settles meanwhile counts twice and not never
+	underWay := float64(r.underWay.Load())
 	pools := r.read(age)
 	unknown := math.Inf(1)
 	left := space{unknown, unknown, unknown, unknown}
@@ -99,13 +101,15 @@ func (r *Room) measure(age time.Duration) space {
 		free, margin := p.free-reserved, min(marginShare*p.total+marginBytes, p.total/4)
 		left.beyondMargin = min(left.beyondMargin, free-margin)
 		left.beyondDip = min(left.beyondDip, free-(1-dipShare)*margin)
-		left.dip = min(left.dip, dipShare*margin)
+		// The dip goes to layers while few are under way. Otherwise it is lent to rows, which have that room once the layers have arrived.
+		lent := min(underWay, dipShare*margin)
+		left.dip = min(left.dip, max(dipShare*margin-lent, tinyShare*margin))
 		if r.Short() {
 			margin *= 1 + recoveredShare
 		}
-		left.forRows = min(left.forRows, free-margin)
+		left.forRows = min(left.forRows, free-margin+lent)
 	}
 	r.short.Store(left.forRows <= 0)
-	r.step.Store(max(int64(left.forRows/stepsToFull), leastStep))
+	r.step.Store(max(int64(min(left.forRows, left.beyondMargin)/stepsToFull), leastStep))
 	return left
 }

@@ -115,11 +115,13 @@ func (n *Node) watchMemory(ctx context.Context) {
 		if n.Ready() != nil {
 			trend = growth{} // a fill is no sign of growth
 		}
-		var rows int64
+		var rows, underWay int64
 		for each := range n.Replica.Copies {
 			_, held := each.Unsaved()
 			rows += held
+			underWay += each.LayerBytesUnderWay()
 		}
+		n.memory.room.SetUnderWay(underWay)
 		next := trend.forecast(now, float64(rows), n.memory.room.Measure())
 		if next.starved = n.memory.room.Starved(starvedAfter); next.starved > 0 || n.memory.room.Short() {
 			next.room, next.secondsLeft = 0, 0
