@@ -600,6 +600,10 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1530: [A signal's handler that joined a worker thread made that thread's publish time out](1530-handler-that-joins-a-worker.md)
 - 1531: [Under overload, tickets lapsed before they were used](1531-tickets-lapse-under-overload.md)
 - 1532: [A plain `Publish` could take a copy for each group](1532-plain-publish-takes-a-copy-for-each-group.md)
+- 1540: [A busy layer's log took 175 times its size of a relay's disk](1540-a-busy-layer-fills-a-relays-disk.md)
+- 1541: [Small layers kept a large one out of memory until its relay refused](1541-small-layers-starve-a-large-one.md)
+- 1542: [A disk that hangs keeps replaced layers in a relay's memory](1542-a-hung-disk-keeps-replaced-layers.md)
+- 1543: [Layers that were under way stopped every partition that grew](1543-layers-under-way-stop-growing-rows.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
