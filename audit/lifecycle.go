@@ -35,7 +35,7 @@ func playLifecycle(r *run) {
 	must(os.Mkdir(r.path("lifecycle"), 0o755))
 	wait := r.inBackground(func() { // A breach ends the goroutine.
 		lifecycle.Play(r.ctx, &operated{r: r}, lifecycle.Options{
-			Seed: r.seed, Rounds: 1, Models: operatedModels,
+			Seed: r.seed, Rounds: 1, Age: 70, Models: operatedModels,
 			Folder: r.path("lifecycle"), History: r.layout.history, RestorePeriod: restorePeriod,
 		})
 	})
