@@ -47,6 +47,7 @@ func TestAnExportKnowsOfSwitchesAndRetirementsSinceItsTime(t *testing.T) {
 	}()
 	<-listing
 	c.fillRelease("v2", 2)
+	beforeV2 := c.awaitRestorePoint()
 	c.mustCommand("release", "complete", "v2")
 	point := c.awaitRestorePoint()
 	c.switchTo("v2", 2).Close()
@@ -58,6 +59,7 @@ func TestAnExportKnowsOfSwitchesAndRetirementsSinceItsTime(t *testing.T) {
 		t.Errorf("an export across the retirement of its live release: %v", err)
 	}
 	c.checkCommandRefused("is retired", "export", t.TempDir(), "--table", "items@base")
+	c.checkCommandRefused("was complete at that time", "export", t.TempDir(), "--at", beforeV2)
 	c.mustCommand("export", ofV2)
 
 	// Base was live at that time, so v2 must not be promoted unasked.

@@ -108,6 +108,9 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 			manifest.Pieces = append(manifest.Pieces, pieces[slice{table, p}]...)
 		}
 	}
+	if err := e.checkHasWhatWasServed(manifest.Pieces); err != nil {
+		return nil, err
+	}
 	return manifest, manifest.write(e.Folder)
 }
 

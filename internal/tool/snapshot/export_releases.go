@@ -11,6 +11,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 )
 
 // hasEnded goes by the last readReceipts. A model's first release keeps its tables in the configuration even then.
@@ -52,5 +53,30 @@ func (e Export) removeEnded(ctx context.Context, tables []client.Table, live map
 
 // hasSwitchedSinceItsTime reports whether a region may have served other releases at the time of `--at` than it does now.
 func (e Export) hasSwitchedSinceItsTime() bool {
-	return !e.At.IsZero() && slices.ContainsFunc(e.completions, func(c *freshetv1.Completion) bool { return c.Switched >= uint64(e.At.Unix()) })
+	return slices.ContainsFunc(e.completions, e.wasPromotedSinceItsTime)
+}
+
+func (e Export) wasPromotedSinceItsTime(release *freshetv1.Completion) bool {
+	return !e.At.IsZero() && release.Switched >= uint64(e.At.Unix())
+}
+
+// checkHasWhatWasServed refuses an export of one moment that has every release of a model, but none that could have been served then.
+// The one that was has been retired since, and a restore would serve "not found" in its place.
+func (e Export) checkHasWhatWasServed(pieces []Piece) error {
+	wasIncomplete := map[string]bool{} // by release
+	for _, piece := range pieces {
+		release := catalog.ReleaseOf(piece.Table)
+		sofar, isSeen := wasIncomplete[release]
+		wasIncomplete[release] = (sofar || !isSeen) && (piece.Release == wasLoading || piece.Release == wasUnfinished)
+	}
+	for _, live := range e.completions {
+		mayHaveServed := func(other *freshetv1.Completion) bool {
+			return other.Model == live.Model && !wasIncomplete[other.Release]
+		}
+		if e.wasPromotedSinceItsTime(live) && !slices.ContainsFunc(e.completions, mayHaveServed) {
+			return fmt.Errorf("no release that model %s still has was complete at that time, and a retired one's rows are gone: "+
+				"export a later time to a new folder, or choose other models with --model", live.Model)
+		}
+	}
+	return nil
 }

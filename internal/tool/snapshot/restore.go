@@ -62,7 +62,7 @@ func (e Export) liveReleases(ctx context.Context) (map[string][]string, error) {
 	return live, err
 }
 
-// mayKnowLaterSwitch reports whether an export has another release as live than a salvage's folders, and is newer than some of their rows.
+// mayKnowLaterSwitch reports whether an export has other releases as live than a salvage's folders, or in other regions, and is newer than some of their rows.
 func (e *Exported) mayKnowLaterSwitch(salvage *Salvage, live map[string][]string) bool {
 	if e == nil {
 		return false
@@ -70,7 +70,9 @@ func (e *Exported) mayKnowLaterSwitch(salvage *Salvage, live map[string][]string
 	isNewer := func(piece Piece) bool {
 		return row.Version(piece.Last) > salvage.partitionOf(slice{client.Table{Name: piece.Table}, piece.partition}).Frontier()
 	}
-	isOther := func(release string) bool { return live[release] == nil }
+	isOther := func(release string) bool {
+		return !slices.Equal(slices.Sorted(slices.Values(live[release])), slices.Sorted(slices.Values(e.manifest.Live[release])))
+	}
 	return slices.ContainsFunc(slices.Collect(maps.Keys(e.manifest.Live)), isOther) && slices.ContainsFunc(e.manifest.Pieces, isNewer)
 }
 
@@ -183,12 +185,12 @@ func (r restoration) choose(candidates []*freshetv1.Release, region string) (str
 	at := slices.IndexFunc(names, func(name string) bool { return len(names) == 1 || slices.Contains(r.manifest.Live[name], region) })
 	if at < 0 {
 		return "", fmt.Errorf("the export does not say which of the releases %s is for %s: choose one, and run %s",
-			strings.Join(names, ", "), region, switchCommands("RELEASE"))
+			strings.Join(names, ", "), region, switchCommands("RELEASE", nil))
 	}
 	name := names[at]
 	isPart := func(piece Piece) bool { return piece.Release != wasComplete }
 	if !slices.Contains(candidates[at].LiveIn, region) && (!r.isImported(name) || r.manifest.leavesOutTableOf(name) || slices.ContainsFunc(r.piecesOf(name), isPart)) {
-		return "", fmt.Errorf("the files do not show that they have all of release %s: if they have, or once you have imported the rest, run %s", name, switchCommands(name))
+		return "", fmt.Errorf("the files do not show that they have all of release %s: if they have, or once you have imported the rest, run %s", name, r.commandsToServe(candidates[at]))
 	}
 	return name, nil
 }
@@ -206,8 +208,28 @@ func (r restoration) isImported(release string) bool {
 	return len(pieces) > 0 && !slices.ContainsFunc(pieces, func(piece Piece) bool { return !r.imported[piece.Table] })
 }
 
-func switchCommands(release string) string {
-	return fmt.Sprintf("`freshet release complete %s` and `freshet release promote %[1]s --when-ready`", release)
+// commandsToServe returns those that make a release live where the old cluster served it, so that a canary stays one.
+func (r restoration) commandsToServe(release *freshetv1.Release) string {
+	candidates := r.candidatesBeside(release)
+	if r.manifest.Live[release.Name] == nil || len(candidates) < 2 {
+		return switchCommands(release.Name, nil)
+	}
+	regions := slices.DeleteFunc(slices.Clone(r.manifest.Live[release.Name]), func(region string) bool {
+		return !slices.ContainsFunc(r.releases, func(other *freshetv1.Release) bool { return slices.Contains(other.LiveIn, region) })
+	})
+	if len(regions) == 0 {
+		regions = []string{"REGION"} // the regions have other names now
+	}
+	return switchCommands(release.Name, regions)
+}
+
+// switchCommands takes no regions for all.
+func switchCommands(release string, regions []string) string {
+	promote := "freshet release promote " + release + " --when-ready"
+	for _, region := range regions {
+		promote += " --region " + region
+	}
+	return fmt.Sprintf("`freshet release complete %s` and `%s`", release, promote)
 }
 
 func (m *importer) restoration(ctx context.Context, files *contents) (restoration, error) {
@@ -297,7 +319,7 @@ func (m *importer) restoreSwitches(ctx context.Context, files *contents) error {
 	releases := slices.Sorted(maps.Keys(switches))
 	for _, release := range releases {
 		if err := m.requestSwitch(ctx, files.manifest, release, switches[release]); err != nil {
-			return fmt.Errorf("%w; to serve release %s, run %s", err, release, switchCommands(release))
+			return fmt.Errorf("%w; to serve release %s, run %s", err, release, switchCommands(release, switches[release]))
 		}
 	}
 	for _, release := range releases {

@@ -35,13 +35,13 @@ func (r restoration) checkServed(isNext func(release string) bool) error {
 			case err != nil:
 				return err
 			case isEmpty:
-				unserved = append(unserved, fmt.Sprintf("the live release, %s, has no rows: once release %s has all its tables, run %s", served.Name, other.Name, switchCommands(other.Name)))
+				unserved = append(unserved, fmt.Sprintf("the live release, %s, has no rows: once release %s has all its tables, run %s", served.Name, other.Name, r.commandsToServe(other)))
 			case r.hasAnyOf(served.Name) && other.State == freshetv1.ReleaseState_RELEASE_STATE_LOADING:
 				advice := "release %s is live, and the old cluster served %s: run %s"
 				if len(r.manifest.Live) == 0 {
 					advice = "release %s is live, and the old cluster may have served %s: if it did, run %s; if not, nothing is left to do"
 				}
-				unserved = append(unserved, fmt.Sprintf(advice, served.Name, other.Name, switchCommands(other.Name)))
+				unserved = append(unserved, fmt.Sprintf(advice, served.Name, other.Name, r.commandsToServe(other)))
 			}
 		}
 	}
