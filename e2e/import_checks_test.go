@@ -149,3 +149,11 @@ func TestAnImportThatIsRefusedForItsLayoutChangesNothing(t *testing.T) {
 	c.must(os.WriteFile(reshaped, append(header.Encode(), make([]byte, 8)...), 0o644))
 	c.checkImportRefused("other names, shapes", "tower", reshaped)
 }
+
+func TestStatusCountsTheRoomThatImportsHold(t *testing.T) {
+	c := start(t, smallest())
+	c.limitCapacity(16 * 3000)
+	_, err := c.origin().PrepareImport(c.ctx, &freshetv1.PrepareImportRequest{Writer: "import", ReserveBytes: new(uint64(16 * 3000))})
+	c.must(err)
+	c.awaitStatus(`the rows, with 48 kB that imports are yet to add, have reached the capacity`)
+}

@@ -66,22 +66,28 @@ func (o *origin) checkCapacityFor(valueBytes uint64) error {
 		"retire a release, raise origin.capacity, or add --force if it has fewer rows", humanize.Bytes(valueBytes), humanize.Bytes(held), humanize.Bytes(capacity))
 }
 
-// capacityTrouble tells of the fullest of the groups that this node leads.
+// capacityTrouble tells of the fullest of the groups that this node leads. The room that imports hold counts, as it does for a trainer.
 func (o *origin) capacityTrouble() error {
 	file := o.watcher.Current()
 	if file.Origin.Capacity == 0 {
 		return nil
 	}
+	reserved, _ := o.reserved.besides(clock.Now(), "")
 	var share float64
 	for group := range *o.terms.Load() {
-		share = max(share, float64(o.ledgers[group].View().RowBytes())/float64(groupShare(o.shape, int(group), file.Origin.Capacity)))
+		taken := o.ledgers[group].View().RowBytes() + groupShare(o.shape, int(group), reserved)
+		share = max(share, float64(taken)/float64(groupShare(o.shape, int(group), file.Origin.Capacity)))
+	}
+	rows := "the rows"
+	if reserved > 0 {
+		rows = fmt.Sprintf("the rows, with %s that imports are yet to add,", humanize.Bytes(uint64(reserved)))
 	}
 	const remedy = "delete rows, or make room on the origin and the hosts and raise origin.capacity"
 	switch whole := humanize.Bytes(uint64(file.Origin.Capacity)); {
 	case share >= 1:
-		return fmt.Errorf("the rows have reached the capacity of %s, so it refuses new ids: %s", whole, remedy)
+		return fmt.Errorf("%s have reached the capacity of %s, so it refuses new ids: %s", rows, whole, remedy)
 	case share >= warnAtShareOfCapacity:
-		return fmt.Errorf("the rows take %d%% of the capacity of %s, at which it will refuse new ids: %s", int(100*share), whole, remedy)
+		return fmt.Errorf("%s take %d%% of the capacity of %s, at which it will refuse new ids: %s", rows, int(100*share), whole, remedy)
 	}
 	return nil
 }
