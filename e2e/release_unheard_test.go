@@ -14,6 +14,32 @@ func TestARetirementWaitsForAHostThatIsNotHeard(t *testing.T) {
 	c.mustCommand("release", "retire", "v2", "--force")
 }
 
+func TestAHostThatStoppedCleanlyHoldsUpNoRetirementAfterARelaysRestart(t *testing.T) {
+	c := startBesideV2(t)
+	c.awaitHostRemembered()
+	c.stopAll(c.Hosts[0])
+	c.awaitStatus("hosts gone in the last")
+	relay := c.Relays["europe"][0]
+	relay.Kill()
+	c.startAll(relay)
+	c.awaitStatus(`europe +2/2`)
+	c.awaitCommand("release", "retire", "v2")
+}
+
+func TestAKilledHostHoldsUpARetirementThroughRestartsOfItsRelays(t *testing.T) {
+	c := startBesideV2(t)
+	c.awaitHostRemembered()
+	c.Hosts[0].Kill()
+	c.awaitStatus("hosts gone in the last")
+	relays := c.Relays["europe"]
+	for _, relay := range relays {
+		relay.Kill()
+	}
+	c.startAll(relays...)
+	c.awaitStatus(`europe +2/2`)
+	c.checkCommandRefused("rankers may be reading release v2", "release", "retire", "v2")
+}
+
 func TestASwitchThatWasLeftForLaterWaitsForLookupsThatNameNoRelease(t *testing.T) {
 	c := startForRankers(t)
 	c.mustCommand("import", c.checkpointOf(1, 100, 4))
@@ -29,7 +55,7 @@ func TestASwitchThatWasLeftForLaterWaitsForLookupsThatNameNoRelease(t *testing.T
 	c.awaitStatus(`base +complete +live, in use`)
 	c.mustCommand("release", "complete", "v2")
 	c.awaitStatus(`v2 +complete +ready, next, waits for lookups that name no release`)
-	c.checkCommandRefused("name no release", "release", "promote", "v2")
+	c.checkCommandRefused("name no release in the last ten seconds, or at a host that was lost", "release", "promote", "v2")
 
 	c.mustCommand("release", "create", "v3")
 	c.mustCommand("release", "promote", "v3", "--when-ready", "--force")

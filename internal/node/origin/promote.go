@@ -45,8 +45,8 @@ func (s *releaseService) PromoteRelease(ctx context.Context, request *freshetv1.
 				return fmt.Errorf("release %s has no rows, so rankers in %s would find none: fill it first, or add --force if it is meant to be empty", request.Name, region)
 			}
 			if regionOf(state, live, region).GetReadUnnamed() && !request.Force {
-				return fmt.Errorf("rankers in %s have made lookups that name no release in the last ten seconds, and cannot follow a switch: "+
-					"upgrade their library, or have them ask for TABLE@RELEASE, or add --force to fail their lookups", region)
+				return fmt.Errorf("rankers in %s have made lookups that name no release in the last ten seconds, or at a host that was lost in the last ten minutes, "+
+					"and cannot follow a switch: upgrade their library, or have them ask for TABLE@RELEASE, or add --force to fail their lookups", region)
 			}
 		}
 		return nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -24,7 +25,8 @@ import (
 // What a relay has known outlives it, in its folder and in the memory of the origin nodes.
 
 // rosterFile keeps a relay's roster, so that hosts are missed even if all their relays have restarted.
-const rosterFile = "hosts"
+// servingFile keeps those of its hosts that may be serving; see unheard.go.
+const rosterFile, servingFile = "hosts", "serving-hosts"
 
 // roster has the first partition of each host's shard, by the host's name.
 type roster map[string]partition.ID
@@ -128,25 +130,37 @@ func shortfall(known map[uint32]*report.Census, heard map[uint32]uint32) (missed
 // RememberHosts recalls the hosts of the relay's last run, and keeps the present ones in its folder until ctx ends.
 // Only status and the readiness of releases rest on that, so a file that cannot be read or written is done without.
 func (r *Relay) RememberHosts(ctx context.Context, folder disk.FS) {
-	var saved roster
-	if checkpoint.Read(folder, rosterFile, r.node.Self.Site, func(file io.Reader) error { return json.NewDecoder(file).Decode(&saved) }) != nil {
-		saved = nil
+	saved, _ := r.readRoster(folder, rosterFile)
+	savedServing, isKnown := r.readRoster(folder, servingFile)
+	if !isKnown {
+		savedServing = saved
 	}
 	r.mu.Lock()
 	r.recalled, r.recalledAt = saved, clock.Now()
-	for name, first := range saved {
-		r.mayServe[name] = servingHost{first, r.recalledAt}
+	for name, first := range savedServing {
+		r.mayServe[name] = servingHost{first, r.recalledAt - staleReport} // so that it is unheard until it calls
 	}
 	r.mu.Unlock()
 	for range clock.Ticks(ctx, observeEvery) {
 		r.mu.Lock()
-		known := r.roster(clock.Now())
+		known, serving := r.roster(clock.Now()), r.mayServe.roster()
 		r.mu.Unlock()
-		if maps.Equal(known, saved) {
+		if maps.Equal(known, saved) && maps.Equal(serving, savedServing) {
 			continue
 		}
-		if checkpoint.Write(folder, rosterFile, r.node.Self.Site, func(file io.Writer) error { return json.NewEncoder(file).Encode(known) }) == nil {
-			saved = known
+		if errors.Join(r.writeRoster(folder, servingFile, serving), r.writeRoster(folder, rosterFile, known)) == nil {
+			saved, savedServing = known, serving
 		}
 	}
+}
+
+func (r *Relay) readRoster(folder disk.FS, name string) (saved roster, isKnown bool) {
+	if checkpoint.Read(folder, name, r.node.Self.Site, func(file io.Reader) error { return json.NewDecoder(file).Decode(&saved) }) != nil {
+		return nil, false
+	}
+	return saved, true
+}
+
+func (r *Relay) writeRoster(folder disk.FS, name string, hosts roster) error {
+	return checkpoint.Write(folder, name, r.node.Self.Site, func(file io.Writer) error { return json.NewEncoder(file).Encode(hosts) })
 }

@@ -28,6 +28,14 @@ type servingHost struct {
 	heard time.Duration
 }
 
+func (s servingHosts) roster() roster {
+	all := roster{}
+	for name, host := range s {
+		all[name] = host.first
+	}
+	return all
+}
+
 // longestBound is that of any model by which a host may be going.
 func (r *Relay) longestBound() time.Duration {
 	if r.node.Replica == nil || r.node.Replica.Catalog() == nil {
@@ -80,8 +88,16 @@ func (o *Origin) Unheard(ctx context.Context) map[string]string {
 	return all
 }
 
+// servingIn counts the hosts of a census that may be serving.
+func servingIn(census *report.Census) int { return int(census.GetHeard()) + int(census.GetUnheard()) }
+
+// stoppedIn counts those that are gone, and are known not to be.
+func stoppedIn(census *report.Census) int {
+	return max(int(census.GetMissed())-int(census.GetUnheard()), 0)
+}
+
 func (m *merger) unheardIn(region config.Region) string {
-	heard, possible := map[uint32]uint32{}, map[uint32]uint32{}
+	heard, possible := map[uint32]int{}, map[uint32]int{}
 	for _, node := range region.Relays {
 		relay := m.relays[node.Name]
 		if relay == nil && node.Serves {
@@ -89,8 +105,9 @@ func (m *merger) unheardIn(region config.Region) string {
 		}
 		for _, first := range relay.GetPartitions() {
 			own, former := relay.Census[first], relay.FormerCensus[first]
-			heard[first] = max(heard[first], own.GetHeard())
-			possible[first] = max(possible[first], own.GetHeard()+own.GetUnheard(), former.GetHeard()+former.GetUnheard())
+			heard[first] = max(heard[first], int(own.GetHeard()))
+			stoppedSince := max(stoppedIn(own)-stoppedIn(former), 0)
+			possible[first] = max(possible[first], servingIn(own), servingIn(former)-stoppedSince)
 		}
 	}
 	for p := range uint32(m.cluster.Partitions) {

@@ -47,6 +47,27 @@ func TestAHostThatMayStillServeIsUnheardUntilItsBound(t *testing.T) {
 	}
 }
 
+func TestARelaysFormerCensusCountsNoHostThatHasStoppedCleanlySince(t *testing.T) {
+	for name, test := range map[string]struct {
+		former, own *report.Census
+		want        string
+	}{
+		"one has stopped since":     {former: &report.Census{Heard: 2}, own: &report.Census{Heard: 1, Missed: 1}},
+		"the relay lost its folder": {former: &report.Census{Heard: 2}, own: &report.Census{Heard: 1}, want: "a host of partition 0"},
+		"another stopped before":    {former: &report.Census{Heard: 2, Missed: 1}, own: &report.Census{Heard: 1, Missed: 1}, want: "a host of partition 0"},
+	} {
+		m := &merger{cluster: &config.Config{}, relays: map[string]*report.Relay{
+			"one": {Partitions: []uint32{0}, Census: map[uint32]*report.Census{0: test.own}, FormerCensus: map[uint32]*report.Census{0: test.former}},
+		}}
+		m.cluster.Partitions = 1
+		var region config.Region
+		region.Relays = append(region.Relays, placement.Relay{Name: "one"})
+		if got := m.unheardIn(region); got != test.want {
+			t.Errorf("%s: got %q, want %q", name, got, test.want)
+		}
+	}
+}
+
 func TestALostHostsLookupsThatNameNoReleaseStillCount(t *testing.T) {
 	hosts := knownHosts{"cut off": {heard: time.Hour, report: &report.Host{Releases: &report.Releases{ReadUnnamed: true}}}}
 	if !hosts.sumReleases(time.Hour+time.Minute, &catalog.Catalog{}, &report.Releases{}).ReadUnnamed {
