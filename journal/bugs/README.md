@@ -604,6 +604,12 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1541: [Small layers kept a large one out of memory until its relay refused](1541-small-layers-starve-a-large-one.md)
 - 1542: [A disk that hangs keeps replaced layers in a relay's memory](1542-a-hung-disk-keeps-replaced-layers.md)
 - 1543: [Layers that were under way stopped every partition that grew](1543-layers-under-way-stop-growing-rows.md)
+- 1560: [The restore of a salvage told the operator to promote a canary everywhere](1560-salvage-of-a-canary-promotes-it-everywhere.md)
+- 1561: [`export --at` succeeded without the release that was live at that time](1561-export-from-before-a-retired-release-is-empty.md)
+- 1562: [After a relay's restart, a host that had stopped cleanly held up a retirement](1562-stopped-host-holds-up-a-retirement.md)
+- 1563: [`promote` blamed lookups of the last ten seconds that nobody had made](1563-promote-blames-lookups-that-nobody-makes.md)
+- 1564: [A trainer's new ids were refused while status said that all was well](1564-held-room-refuses-ids-under-all-is-well.md)
+- 1565: [For five seconds after its relays restarted, a host's rankers held up no retirement](1565-retire-misses-hosts-after-relays-restart.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
