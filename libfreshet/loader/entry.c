@@ -15,6 +15,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 
 // Each function of freshet.h, and the function of the Go part that has the same parameters.
 #define FUNCTIONS(X)                                                                                                 \
@@ -27,6 +28,12 @@ static struct { FUNCTIONS(DECLARE) } go;
 // FORKED is final. Such a process has the Go part without its threads, and would hang in it.
 static _Atomic enum { UNLOADED, LOADED, FORKED } state;
 static pthread_mutex_t loading = PTHREAD_MUTEX_INITIALIZER;
+// How many threads hold that lock or wait for it. A child of that moment may have the lock, or half of the Go part.
+static _Atomic int loaders;
+
+// The size of a thread's stack for signals, of which the lowest part is a guard. Only the pages that are used take memory.
+enum { SIGNAL_STACK = 1 << 20, SIGNAL_GUARD = 1 << 16 };
+static pthread_key_t signal_stack;
 
 // The Go part is in this library's folder. That is noted at once, since the program may change its working folder.
 static char folder[PATH_MAX];
@@ -41,7 +48,35 @@ static freshet_status fail(freshet_status status, freshet_error *error, const ch
   return status;
 }
 
-static void note_fork(void) { state = FORKED; }
+static void note_fork(void) {
+  if (loaders > 0 || state == LOADED) state = FORKED;
+}
+
+__attribute__((constructor)) static void watch_forks(void) { pthread_atfork(NULL, NULL, note_fork); }
+
+// It runs when a thread ends. The program may have given that thread another stack meanwhile.
+static void free_signal_stack(void *memory) {
+  stack_t current;
+  sigaltstack(NULL, &current);
+  if (current.ss_sp != memory || sigaltstack(&(stack_t){.ss_flags = SS_DISABLE, .ss_size = SIGNAL_STACK}, NULL) == 0) {
+    munmap(memory, SIGNAL_STACK);
+  }
+}
+
+// Go moves the program's handlers to the stack for signals, and leaves one of 32 KiB on each caller's thread that has none.
+// A handler that was written for its thread's own stack could overrun that, at any time after the call.
+static void give_signal_stack(void) {
+  static _Thread_local int has_looked;
+  stack_t current;
+  if (has_looked) return;
+  has_looked = 1;
+  if (sigaltstack(NULL, &current) != 0 || !(current.ss_flags & SS_DISABLE)) return;
+  void *memory = mmap(NULL, SIGNAL_STACK, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) return;
+  mprotect(memory, SIGNAL_GUARD, PROT_NONE);
+  sigaltstack(&(stack_t){.ss_sp = memory, .ss_size = SIGNAL_STACK}, NULL);
+  pthread_setspecific(signal_stack, memory);
+}
 
 // Go's threads inherit the signal mask and the floating-point settings of the thread that loads it. With all signals
 // blocked, the kernel gives them none that the program waits for.
@@ -62,11 +97,13 @@ static void *open_go_part(void) {
 
 // If it fails, as for want of a descriptor, the next call tries again.
 static freshet_status load_locked(freshet_error *error) {
-  pthread_atfork(NULL, NULL, note_fork);
   void *part = open_go_part();
 #define LACKS(name, symbol) || (go.name = dlsym(part, #symbol)) == NULL
   if (part == NULL FUNCTIONS(LACKS)) {
     return fail(FRESHET_INTERNAL, error, "keep " GO_PART " in the folder of libfreshet: ", dlerror());
+  }
+  if (pthread_key_create(&signal_stack, free_signal_stack) != 0) {
+    return fail(FRESHET_INTERNAL, error, "the process has no key left for thread-specific data", "");
   }
   state = LOADED;
   return FRESHET_OK;
@@ -77,9 +114,11 @@ static freshet_status load(freshet_error *error) {
   if (state == FORKED) {
     return fail(FRESHET_FORKED, error, "this process was forked after a call of libfreshet: fork first, or call exec", "");
   }
+  loaders++;
   pthread_mutex_lock(&loading);
   freshet_status status = state == LOADED ? FRESHET_OK : load_locked(error);
   pthread_mutex_unlock(&loading);
+  loaders--;
   return status;
 }
 
@@ -91,6 +130,14 @@ static void hold_signals(sigset_t *callers_mask) {
   sigaddset(&held, SIGPROF);
   sigaddset(&held, SIGPIPE);
   pthread_sigmask(SIG_BLOCK, &held, callers_mask);
+  // Go turns a bad pointer into an error, but the kernel kills a process whose thread has blocked the fault.
+  if (sigismember(callers_mask, SIGSEGV) || sigismember(callers_mask, SIGBUS)) {
+    sigset_t faults;
+    sigemptyset(&faults);
+    sigaddset(&faults, SIGSEGV);
+    sigaddset(&faults, SIGBUS);
+    pthread_sigmask(SIG_UNBLOCK, &faults, NULL);
+  }
 }
 
 // A SIGPIPE that has come meanwhile is from the call's own write, which has dealt with the error.
@@ -107,6 +154,7 @@ static void release_signals(const sigset_t *callers_mask) {
 #define RETURN_FROM_GO(name, ...)           \
   freshet_status status = load(error);      \
   if (status != FRESHET_OK) return status;  \
+  give_signal_stack();                      \
   sigset_t callers_mask;                    \
   hold_signals(&callers_mask);              \
   status = go.name(__VA_ARGS__, error);     \

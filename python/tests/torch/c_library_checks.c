@@ -270,11 +270,79 @@ static void waits_for_signals(void) {
   }
 }
 
+static freshet_status decode(const void *values) {
+  float weight;
+  return freshet_decode(FRESHET_FP32, 1, values, sizeof weight, &weight, 1, NULL);
+}
+
+static void *decode_one(void *unused) {
+  (void)unused;
+  CHECK(decode(&(float){1}) == FRESHET_OK);
+  return NULL;
+}
+
+/* A child may or may not be refused, but none may hang. */
+static void forks_during_the_first_call(void) {
+  pthread_t first;
+  CHECK(!pthread_create(&first, NULL, decode_one, NULL));
+  for (int i = 0; i < 60; i++) {
+    if (fork() == 0) {
+      alarm(60);
+      freshet_status status = decode(&(float){1});
+      _exit(status != FRESHET_OK && status != FRESHET_FORKED);
+    }
+  }
+  for (int status; wait(&status) > 0;) CHECK(status == 0);
+  CHECK(!pthread_join(first, NULL));
+}
+
+static void forks_after_a_failed_first_call(void) {
+  struct rlimit limit;
+  int status;
+  CHECK(!getrlimit(RLIMIT_NOFILE, &limit) && !setrlimit(RLIMIT_NOFILE, &(struct rlimit){0, limit.rlim_max}));
+  CHECK(decode(&(float){1}) == FRESHET_INTERNAL && !setrlimit(RLIMIT_NOFILE, &limit));
+  if (fork() == 0) _exit(decode(&(float){1}) != FRESHET_OK);
+  CHECK(wait(&status) > 0 && status == 0);
+}
+
+static void use_much_stack(int number) {
+  volatile char buffer[500000];
+  for (size_t i = 0; i < sizeof buffer; i++) buffer[i] = (char)number;
+}
+
+static void *call_and_raise(void *unused) {
+  open_and_look_up();
+  CHECK(!raise(SIGHUP) && !raise(SIGPROF));
+  open_and_look_up();
+  return unused;
+}
+
+static void has_large_handlers(void) {
+  pthread_t other;
+  signal(SIGHUP, use_much_stack);
+  signal(SIGPROF, use_much_stack);
+  call_and_raise(NULL);
+  CHECK(!pthread_create(&other, NULL, call_and_raise, NULL) && !pthread_join(other, NULL));
+}
+
+static void blocks_all_signals(void) {
+  sigset_t all, after;
+  sigfillset(&all);
+  CHECK(!pthread_sigmask(SIG_BLOCK, &all, NULL));
+  decode_one(NULL);
+  CHECK(decode(mmap(NULL, 4096, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) == FRESHET_INTERNAL);
+  CHECK(!pthread_sigmask(SIG_BLOCK, NULL, &after) && sigismember(&after, SIGSEGV));
+}
+
 int main(int count, char **arguments) {
   CHECK(count == 4);
   options = (freshet_options){.relays = arguments[2], .tls = arguments[3]};
 #define RUN(check) if (!strcmp(arguments[1], #check)) return check(), 0
   RUN(untouched);
+  RUN(forks_during_the_first_call);
+  RUN(forks_after_a_failed_first_call);
+  RUN(has_large_handlers);
+  RUN(blocks_all_signals);
   EXPECT(OK, freshet_open(&options, WAIT, &reader, &error));
   RUN(waits_for_signals);
   RUN(held_up);

@@ -125,6 +125,14 @@ def test_the_librarys_threads_take_no_signal_that_the_program_waits_for(check):
     subprocess.run(check("waits_for_signals"), check=True)
 
 
+@pytest.mark.parametrize(
+    "name",
+    ["forks_during_the_first_call", "forks_after_a_failed_first_call", "has_large_handlers", "blocks_all_signals"],
+)
+def test_the_library_neither_hangs_nor_crashes_a_program_that(check, name):
+    subprocess.run(check(name), check=True)
+
+
 def test_a_library_that_lacks_its_go_part_says_so(check, programs, tmp_path):
     shutil.copy(programs / "lib/libfreshet.so", tmp_path)
     ended = subprocess.run(check("threads"), env={"LD_LIBRARY_PATH": tmp_path}, capture_output=True, text=True)
