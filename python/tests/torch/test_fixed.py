@@ -126,6 +126,19 @@ def test_a_listed_buffer_that_was_cast_follows_at_each_refresh(ranker_of, traine
         assert torch.equal(ranker(X.double()), copy.deepcopy(trained).double()(X.double()) + penalty)
 
 
+@pytest.mark.parametrize("around", [nn.Sequential, WithOwnTrain])
+@pytest.mark.parametrize("kind", ["parameter", "buffer"])
+def test_a_listed_tensor_that_was_cast_can_be_changed_through_either_model(ranker_of, trained, kind, around):
+    model = around(nn.Linear(4, 4), Penalty(kind))
+    ranker, scores = ranker_of(model, model[1]).double(), copy.deepcopy(trained).double()(X.double())
+    for penalty, through_ranker in enumerate([True, True, False, True], 1):
+        (ranker.model if through_ranker else model)[1].penalty.fill_(penalty)
+        for _ in range(2):
+            ranker.refresh()
+            assert torch.equal(ranker(X.double()), scores + penalty)
+        assert torch.equal(copy.deepcopy(ranker)(X.double()), scores + penalty)
+
+
 def test_a_listed_layer_that_merges_its_weights_is_merged_only_once(ranker_of, trained):
     model = nn.Sequential(nn.Linear(4, 4), Merging())
     expected = copy.deepcopy(model[1]).eval()(trained(X))
@@ -133,6 +146,34 @@ def test_a_listed_layer_that_merges_its_weights_is_merged_only_once(ranker_of, t
     for each in ranker, ranker, copy.deepcopy(ranker), pickle.loads(pickle.dumps(ranker)):
         each.refresh()
         assert torch.equal(each(X), expected)
+
+
+class Adapted(nn.Module):
+    """As in LoRA, the adapter starts as zeros, so that merging it changes nothing until it has been trained."""
+
+    def __init__(self):
+        super().__init__()
+        self.adapter, self.base, self.is_merged = nn.Linear(4, 4), nn.Linear(4, 4), False
+        nn.init.zeros_(self.adapter.weight)
+
+    def train(self, mode=True):
+        if self.is_merged == mode:
+            self.base.weight.data += (-1 if mode else 1) * self.adapter.weight.data
+            self.is_merged = not mode
+        return super().train(mode)
+
+    def forward(self, x):
+        return self.base(x) + (self.adapter.bias if self.is_merged else self.adapter(x))
+
+
+@pytest.mark.parametrize("starts_in_eval", [True, False])
+def test_a_listed_weight_gets_a_merge_that_changed_nothing_in_the_untrained_model(served, trained, starts_in_eval):
+    model = Adapted().train(not starts_in_eval)
+    expected = model.base(X) + trained(X)
+    ranker = freshet.torch.Ranker(served[0], model, {"tower": model.adapter}, fixed=[model.base], every=3600).eval()
+    for each in ranker, ranker, copy.deepcopy(ranker):
+        assert torch.allclose(each(X), expected, atol=1e-5)
+        each.refresh()
 
 
 def test_any_listed_object_is_shared(ranker_of):

@@ -1,5 +1,6 @@
 """What the user has listed as fixed: no table carries it, and every copy of the model shares it."""
 
+import contextlib
 from collections.abc import Collection, Iterable, Iterator
 
 import torch
@@ -25,18 +26,23 @@ class Fixed:
         self.state = {name: tensor for name, tensor in _state_of(model) if id(tensor) in by_id}
         self._held = [each for each in data_of([model], without=self.listed) if id(each) in by_id]
         #: The names of those that eval() rewrites, as LoRA's does. They cannot be shared by copies in two modes.
-        self._rewritten = self._find_rewritten(model)
+        self._rewritten: set[str] = set()
+        #: For each that to() has cast or moved: the listed tensor's values at that time, and what the copies share.
+        self._casts: dict[str, tuple[torch.Tensor, torch.Tensor]] = {}
+        self.note_rewritten(model)
 
-    def _find_rewritten(self, model: nn.Module) -> set[str]:
+    def note_rewritten(self, model: nn.Module) -> None:
+        """Call it for each new set of weights: merging an adapter changes nothing while that is still all zeros."""
         at_risk = tensors_that_modes_may_change(model)
-        if at_risk.isdisjoint(self.state.values()):
-            return set()
+        if at_risk.isdisjoint(tensor for name, tensor in self.state_in(model).items() if name not in self._rewritten):
+            return
         trial = copy_model(model, at_risk, self.listed).model
         undo_eval(trial)
         in_training = {name: tensor.detach().clone() for name, tensor in self.state_in(trial).items()}
         with as_the_trainer_was(trial, in_eval=True):
             in_eval = self.state_in(trial)
-            return {name for name, was in in_training.items() if name not in in_eval or _differ(was, in_eval[name])}
+            changed = {name for name, was in in_training.items() if name not in in_eval or _differ(was, in_eval[name])}
+        self._rewritten |= changed
 
     def __getstate__(self) -> dict[str, object]:
         return vars(self) | {"listed": self._held}
@@ -45,20 +51,48 @@ class Fixed:
         """The tensors that a copy has under the names of the fixed parameters and buffers."""
         return {name: tensor for name, tensor in _state_of(model) if name in self.state} if self.state else {}
 
-    def share_again(self, model: nn.Module) -> None:
-        """For a copy that is about to serve, and has had tensors of its own while it changed its mode.
-
-        A tensor that to() has cast or moved can share no memory, so it gets the values of this moment.
-        """
+    def share_again(self, model: nn.Module, names: Collection[str] | None = None) -> None:
+        """For a copy that is about to serve, and has had tensors of its own while it changed its mode or type."""
         for name, tensor in self.state_in(model).items():
-            if tensor is not (listed := self.state[name]) and name not in self._rewritten:
+            if tensor is not self.state[name] and name not in self._rewritten and (names is None or name in names):
                 with torch.inference_mode(False):
-                    tensor.data = listed.data.to(tensor.device, tensor.dtype)
+                    tensor.data = self._shared(name, tensor.device, tensor.dtype)
+
+    @contextlib.contextmanager
+    def casting(self, serving: nn.Module) -> Iterator[None]:
+        """For to(). A buffer that a call has replaced is that copy's own, and stays so."""
+        shared = {name: self._casts[name][1] if name in self._casts else each for name, each in self.state.items()}
+        names = {name for name, tensor in self.state_in(serving).items() if _are_one(tensor, shared[name])}
+        yield
+        self.share_again(serving, names)
+
+    def _shared(self, name: str, device: torch.device, dtype: torch.dtype) -> torch.Tensor:
+        """A cast can share no memory with the listed tensor, and the program may write to either of them.
+
+        So it takes the listed tensor's values only when those have changed.
+        """
+        listed = self.state[name].data
+        seen, cast = self._casts.get(name, (None, listed))
+        if seen is None or (seen.device, seen.dtype) != (listed.device, listed.dtype) or _differ(seen, listed):
+            self._casts.pop(name, None)
+            if (device, dtype) == (listed.device, listed.dtype) or not _is_compared(listed):
+                return listed.to(device, dtype)
+            seen, cast = listed.clone(), listed
+        self._casts[name] = seen, cast.to(device, dtype)
+        return self._casts[name][1]
+
+
+def _are_one(some: torch.Tensor, other: torch.Tensor) -> bool:
+    return _is_compared(some) and (some.device, some.data_ptr()) == (other.device, other.data_ptr())
+
+
+def _is_compared(tensor: torch.Tensor) -> bool:
+    """A sparse or quantized tensor is not, since no merge adds to one."""
+    return is_plain(tensor) and not tensor.is_quantized
 
 
 def _differ(some: torch.Tensor, others: torch.Tensor) -> bool:
-    """A sparse or quantized tensor is not compared, since no merge adds to one."""
-    return is_plain(some) and not some.is_quantized and not same_bits(some, others.detach())
+    return _is_compared(some) and not same_bits(some, others.detach())
 
 
 def _parts_of(listed: object) -> Iterable[object]:

@@ -147,7 +147,7 @@ class Ranker(ConnectedModule):
             return super().train(mode)
 
     def _apply(self, *args: Any, **kwargs: Any) -> Any:
-        with self._refresher.lock:
+        with self._refresher.lock, self._fixed.casting(self.model):
             return super()._apply(*args, **kwargs)  # type: ignore[no-untyped-call]
 
     def forward(self, *args: Any, **kwargs: Any) -> Any:
@@ -305,6 +305,7 @@ class Ranker(ConnectedModule):
             return behind
         if towers or moves:
             template = self._told_of_load(template)
+            self._fixed.note_rewritten(template.model)
         records = self._refresher.records | {name: tower.trained_with for name, tower in towers.items()}
         stand_ins = check_options(reader, template.modules, records.values())
         if moves:
