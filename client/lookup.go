@@ -37,6 +37,7 @@ type lookup struct {
 	rows       results
 	*workspace
 	refusing   map[*server]bool // the hosts that are ready only for other models
+	except     []*server        // the hosts that count as asked from the start
 	turn       int              // picks among equally good hosts
 	unanswered int
 	waiting    []*request
@@ -100,7 +101,7 @@ func (l *lookup) run(ctx context.Context) error {
 	defer l.abandon()
 	l.deadline, _ = ctx.Deadline()
 	l.sendsInline = l.rows.isSmall()
-	l.ask(ctx, l.positions, &request{})
+	l.ask(ctx, l.positions, &request{asked: l.except})
 	l.sendsInline = false
 	l.rows.allocate() // while the hosts work
 	l.awaitInline(ctx)

@@ -183,17 +183,27 @@ func (r *Reader) LookupMany(ctx context.Context, queries []Query) ([]*Rows, erro
 // LookupLayerAfter is Lookup for one dense layer, which is fetched only if its version is above the given one.
 // Otherwise the answer has the layer's version, and an empty value.
 func (r *Reader) LookupLayerAfter(ctx context.Context, table string, id, version uint64) (*Rows, error) {
+	layer, _, err := r.lookupLayer(ctx, table, id, version, nil)
+	return layer, err
+}
+
+// lookupLayer asks none of the hosts in except, and also returns the one that has answered.
+func (r *Reader) lookupLayer(ctx context.Context, table string, id, version uint64, except []*server) (*Rows, *server, error) {
 	view, all, err := r.prepare([]Query{{table, []uint64{id}}})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if all[0].Table.Dimension != 0 {
-		return nil, fmt.Errorf("table %q is not dense: use Lookup", table)
+		return nil, nil, fmt.Errorf("table %q is not dense: use Lookup", table)
 	}
 	all[0].knownVersion = version
 	l := newLookup(view, &r.hedgeDelay, all)
 	defer l.release()
-	return all[0], r.run(ctx, l)
+	l.except = except
+	if err := r.run(ctx, l); err != nil {
+		return all[0], nil, err
+	}
+	return all[0], l.sources[0].host(), nil
 }
 
 // prepare finds the tables of a lookup, in the routes that it will use.

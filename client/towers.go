@@ -16,6 +16,12 @@ import (
 // tagTimeout is how long a load waits for a tag that its weights have overtaken, and tagPause is how often it looks.
 const tagTimeout, tagPause = 5 * time.Second, 20 * time.Millisecond
 
+// firstRows is how many ids, from 0 on, show whether an embedding was left empty.
+const firstRows = 64
+
+// secondHostTimeout is the longest that a load waits for a second host, when it has an answer already.
+const secondHostTimeout = 5 * time.Second
+
 var errTowersStale = errors.New("the towers may have passed the staleness bound: refresh them more often, or try another region")
 
 // Towers is the dense weights of one release, with a reader of that release's rows. It never changes, and is safe for concurrent use.
@@ -109,6 +115,9 @@ func (t *Towers) next(ctx context.Context, reader *Reader) (*Towers, error) {
 		if err := next.checkGainedTables(t); err != nil {
 			return nil, err
 		}
+		if err := next.checkFilledTables(ctx, t); err != nil {
+			return nil, err
+		}
 		if err := next.checkSizes(ctx, t.reader); err != nil {
 			return nil, err
 		}
@@ -121,16 +130,55 @@ func (t *Towers) next(ctx context.Context, reader *Reader) (*Towers, error) {
 // The configuration may list such a table for the previous release too, so it also compares what the towers were trained with.
 func (t *Towers) checkGainedTables(previous *Towers) error {
 	gained := slices.Concat(gainedSince(previous.listed, t.listed), gainedSince(previous.trainedWith(), t.trainedWith()))
-	gained = slices.DeleteFunc(gained, func(name string) bool {
-		_, isTower := t.model.towers[name]
-		_, isEmbedding := t.model.options[name]
-		return isTower || isEmbedding
-	})
-	if len(gained) > 0 {
-		return fmt.Errorf("%w: release %s has the table %s, which %s lacks and the model does not read: start a ranker that is built as its trainer is",
-			ErrMisfit, t.reader.release, gained[0], previous.reader.release)
+	if gained = slices.DeleteFunc(gained, t.reads); len(gained) > 0 {
+		return t.gainedError(gained[0], previous)
 	}
 	return nil
+}
+
+// checkFilledTables is for a previous release that was imported, so that nothing records which embeddings it has.
+// One that has none of its first rows was left empty.
+func (t *Towers) checkFilledTables(ctx context.Context, previous *Towers) error {
+	if len(previous.trainedWith()) > 0 {
+		return nil
+	}
+	for _, name := range t.listed {
+		if table, _ := t.reader.Table(name); t.reads(name) || table.Dimension == 0 {
+			continue
+		}
+		hasRows, err := hasFirstRows(ctx, t.reader, name)
+		if err != nil {
+			return err
+		} else if !hasRows {
+			continue
+		}
+		if hadRows, err := hasFirstRows(ctx, previous.reader, name); err != nil {
+			return err
+		} else if !hadRows {
+			return t.gainedError(name, previous)
+		}
+	}
+	return nil
+}
+
+func hasFirstRows(ctx context.Context, reader *Reader, table string) (bool, error) {
+	ids := make([]uint64, firstRows)
+	for i := range ids {
+		ids[i] = uint64(i)
+	}
+	rows, err := reader.Lookup(ctx, table, ids)
+	return err == nil && slices.Contains(rows.Found, true), err
+}
+
+func (t *Towers) reads(table string) bool {
+	_, isTower := t.model.towers[table]
+	_, isEmbedding := t.model.options[table]
+	return isTower || isEmbedding
+}
+
+func (t *Towers) gainedError(table string, previous *Towers) error {
+	return fmt.Errorf("%w: release %s has the table %s, which %s lacks and the model does not read: start a ranker that is built as its trainer is",
+		ErrMisfit, t.reader.release, table, previous.reader.release)
 }
 
 // gainedSince returns none if nothing is known of the earlier names.
@@ -194,7 +242,7 @@ func (t *Towers) load(ctx context.Context, name string, held Tower) (Tower, erro
 	if table.Dimension != 0 || table.Format != FP32 || table.Precision == PrecisionFixed {
 		return Tower{}, fmt.Errorf("%w: give the tower %s a dense table with format fp32 and no precision, since rounding can move scores far", ErrMisfit, table.Name)
 	}
-	layer, err := t.reader.LookupLayerAfter(ctx, name, 0, held.Version)
+	layer, err := t.lookUpAfter(ctx, name, held)
 	switch {
 	case err != nil:
 		return Tower{}, err
@@ -221,6 +269,28 @@ func (t *Towers) load(ctx context.Context, name string, held Tower) (Tower, erro
 	}
 	loaded := Tower{Version: layer.Versions[0], InEval: slices.Contains(tags, tag.InEval()), value: value, spans: spec.spans, record: record, validity: layer.layerValidity}
 	return loaded, t.model.checkOptions(record)
+}
+
+// lookUpAfter asks for newer weights than are held.
+//
+// An answer that ends before the held weights do is from a host that is behind, or under a bound that has been lowered.
+// Only in the first case does another host allow more, so this asks one, and takes the answer that lasts longer.
+func (t *Towers) lookUpAfter(ctx context.Context, name string, held Tower) (*Rows, error) {
+	first, host, err := t.reader.lookupLayer(ctx, name, 0, held.Version, nil)
+	if err != nil || held.Version == 0 || !first.layerValidity.endsBefore(held.validity) {
+		return first, err
+	}
+	timeout := secondHostTimeout
+	if deadline, ok := ctx.Deadline(); ok {
+		timeout = min(timeout, time.Until(deadline)/2) // The rest of the refresh needs time too.
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	second, _, err := t.reader.lookupLayer(ctx, name, 0, held.Version, []*server{host})
+	if err == nil && second.Found[0] && first.layerValidity.endsBefore(second.layerValidity) {
+		return second, nil
+	}
+	return first, nil
 }
 
 // awaitTag returns the row of tags once it has this one.

@@ -25,7 +25,8 @@ var (
 		{Name: "tower", Format: FP32}, {Name: "items", Format: FP16, Dimension: 1},
 		{Name: "tower@v2", Format: FP32}, {Name: "items@v2", Format: FP16, Dimension: 1},
 	}
-	towerModel = ModelSpec{
+	brandTables = []Table{{Name: "brands", Format: FP16, Dimension: 1}, {Name: "brands@v2", Format: FP16, Dimension: 1}}
+	towerModel  = ModelSpec{
 		Towers:     []TowerSpec{{Table: "tower", Tensors: []TensorSpec{{Name: "weight", Shape: []int64{1}}, {Name: "bias", Shape: []int64{1}}}}},
 		Embeddings: []EmbeddingSpec{{Table: "items", Format: FP16, Dimension: 1, Options: `{"num_embeddings": 10}`}},
 	}
@@ -40,6 +41,10 @@ type towerHost struct {
 	// itemsOfV2 is the number of rows. The release base has 10.
 	itemsOfV2  uint64
 	sentTowers int
+	// haveBrands is the releases in which that table has rows.
+	haveBrands []string
+	// behind is taken from the hour for which its answers are good.
+	behind time.Duration
 }
 
 func (h *towerHost) change(change func()) {
@@ -51,13 +56,15 @@ func (h *towerHost) change(change func()) {
 func (h *towerHost) LookupMany(_ context.Context, request *freshetv1.LookupManyRequest) (*freshetv1.LookupManyResponse, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	table, _ := findTable(towerTables, request.Tables[0])
+	table, _ := findTable(slices.Concat(towerTables, brandTables), request.Tables[0])
 	model, _ := towerModel.parse()
 	valueOf := func(version uint64) []byte { return Encode(nil, FP32, []float32{0, float32(version)}) }
-	response := &freshetv1.LookupManyResponse{Host: "host", GoodFor: durationpb.New(time.Hour)}
+	response := &freshetv1.LookupManyResponse{Host: "host", GoodFor: durationpb.New(time.Hour - h.behind)}
 	for _, id := range answer.Unpack(request.Ids) {
 		value, found := []byte(nil), true
 		switch {
+		case strings.HasPrefix(table.Name, "brands"):
+			value, found = make([]byte, 2), slices.Contains(h.haveBrands, table.Release())
 		case table.Dimension > 0:
 			value, found = make([]byte, 2), id < map[string]uint64{"base": 10, "v2": h.itemsOfV2}[table.Release()]
 		case id == tower.LayoutID:
@@ -216,5 +223,43 @@ func TestATableThatBothReleasesListIsNewIfOnlyTheLaterTowerWasTrainedWithIt(t *t
 	}
 	if err := errors.Join(later.checkGainedTables(later), later.checkGainedTables(trainedWith(nil))); err != nil {
 		t.Errorf("after a tower that was trained with it, or was imported: got %v", err)
+	}
+}
+
+func TestAHostThatIsBehindDoesNotShortenTheTowersValidityWhileAnotherIsNot(t *testing.T) {
+	for _, version := range []uint64{5, 6} {
+		towers, healthy := loadedTowers(t)
+		others, lagging := loadedTowers(t)
+		healthy.change(func() { healthy.version, healthy.tagged = version, version })
+		lagging.change(func() { lagging.behind = 59 * time.Minute })
+		both := slices.Concat(towers.reader.routes.Load().holders[0], others.reader.routes.Load().holders[0])
+		towers.reader.routes.Store(&routes{tables: towerTables, holders: [][]*server{both}})
+		for range 40 {
+			next, err := towers.Refresh(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			if got := next.loaded["tower"]; got.Version != version || time.Until(got.validity.until) < 30*time.Minute {
+				t.Fatalf("version %d is good for %v, and one host has %d for an hour", got.Version, time.Until(got.validity.until), version)
+			}
+		}
+	}
+}
+
+func TestAfterAnImportATableThatBothReleasesListIsNewIfOnlyTheLaterHasRows(t *testing.T) {
+	for _, haveBrands := range [][]string{nil, {"v2"}, {"base", "v2"}} {
+		towers, host := loadedTowers(t)
+		host.change(func() { host.itemsOfV2, host.haveBrands = 10, haveBrands })
+		view := *towers.reader.routes.Load()
+		view.tables = slices.Concat(towerTables, brandTables)
+		view.releases = releases{confirmed: true, region: "here", all: []*freshetv1.Release{
+			{Name: "base", State: freshetv1.ReleaseState_RELEASE_STATE_COMPLETE},
+			{Name: "v2", State: freshetv1.ReleaseState_RELEASE_STATE_COMPLETE, LiveIn: []string{"here"}},
+		}}
+		towers.reader.routes.Store(&view)
+		next, err := towers.Refresh(t.Context())
+		if stays := len(haveBrands) == 1; errors.Is(err, ErrMisfit) != stays || (next.Reader().Release() == "base") != stays {
+			t.Errorf("with rows in %v: got release %s and %v", haveBrands, next.Reader().Release(), err)
+		}
 	}
 }

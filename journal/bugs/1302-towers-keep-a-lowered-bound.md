@@ -8,6 +8,6 @@
 
 **Fix.** The newest answer's validity replaces the older one's, in Go and in Python. A client cannot tell a lower bound from a host that is behind.
 
-**Cost.** If the host that answers is near the bound, the tower is good for as short a time, although another host had said more. A `Ranker` then refreshes early. A Go or C ranker may refuse until its next refresh.
+**Cost.** If the host that answers is near the bound, the tower is good for as short a time, although another host had said more. A `Ranker` then refreshes early. A Go or C ranker could refuse until its next refresh, which was [bug 1581](1581-lagging-host-ends-the-towers.md).
 
 **Tests.** `TestARefreshTakesAShorterValidityThanTheTowersHad` kept a day for an hour before the fix. `test_an_unchanged_tower_takes_a_shorter_lifetime` saw no refusal.

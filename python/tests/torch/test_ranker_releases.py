@@ -106,6 +106,39 @@ class TestAnExtraTableThatNoListShows:
         ranker.refresh()
         assert torch.equal(ranker(IDS), old(IDS))
 
+    @pytest.mark.parametrize("had_brands", [False, True])
+    def test_after_an_import_the_rows_show_whether_it_is_new(
+        self, cluster, reader, train, eventually, tmp_path, had_brands
+    ):
+        old = Model(brands=nn.Embedding(10, 4)) if had_brands else Model()
+        save_file(nn.ModuleDict({**old.tables, "tower": old.tower}).state_dict(), tmp_path / "old.safetensors")
+        subprocess.run(["freshet", "import", tmp_path / "old.safetensors", "--config", cluster.config], check=True)
+        eventually(lambda: freshet.torch.load_dense(reader, "tower", nn.Linear(4, 1)))
+        ranker = ranker_of(reader, Model().reading(reader))
+        train(Model(brands=nn.Embedding(10, 4)), "v2")
+        ranker.refresh()
+        assert ranker.release == ("v2" if had_brands else "base")
+
+    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first ids are looked at")
+    def test_after_an_import_a_table_of_raw_ids_is_new_too(self, cluster, reader, eventually, tmp_path):
+        def run(*arguments):
+            subprocess.run(["freshet", *arguments, "--config", cluster.config], check=True)
+
+        old = Model()
+        save_file(nn.ModuleDict({**old.tables, "tower": old.tower}).state_dict(), tmp_path / "old.safetensors")
+        run("import", tmp_path / "old.safetensors")
+        eventually(lambda: freshet.torch.load_dense(reader, "tower", nn.Linear(4, 1)))
+        ranker = ranker_of(reader, Model().reading(reader))
+        run("release", "create", "v2")
+        run("import", tmp_path / "old.safetensors", "--release", "v2")
+        with Publisher(cluster.origin_addresses, "v2", release="v2") as publisher:
+            publisher.publish("brands", [2**40], [[1.0] * 4], bulk=True)
+        run("release", "complete", "v2")
+        run("release", "promote", "v2", "--when-ready")
+        eventually(lambda: reader.live().release == "v2")
+        ranker.refresh()
+        assert ranker.release == "base"
+
 
 def test_a_ranker_does_not_move_to_an_extra_table_once_its_release_is_retired(cluster, reader, train, eventually):
     train(Model())

@@ -105,7 +105,11 @@ def check_fit(
                 f"{reader.release}: make the stand-in from the Ranker's reader, or name '{read.table}@{read.release}'"
             )
     if previous and previous.release != reader.release:
-        if gained := Tables.of(reader, towers).gained_since(previous.with_later_ones(reader)) - used:
+        now, earlier = Tables.of(reader, towers), previous.with_later_ones(reader)
+        gained = now.gained_since(earlier) - used
+        if not gained and not earlier.trained:
+            gained = _filled_since(reader, reader.in_release(earlier.release), (now.listed & earlier.listed) - used)
+        if gained:
             raise ValueError(
                 f"it has the tables {sorted(gained)}, which {previous.release} lacks and the model does not read: "
                 "start a ranker that is built as its trainer is"
@@ -139,6 +143,16 @@ def check_options(
     return for_lookups
 
 
+def _filled_since(reader: Reader, previous: Reader, tables: Collection[str]) -> frozenset[str]:
+    """Nothing records which embeddings an imported release has. One that has none of its first rows was left empty."""
+
+    def has_rows(release: Reader, table: str) -> bool:
+        return bool(release.lookup(table, range(_FIRST_ROWS)).found.any())
+
+    embeddings = (table for table in tables if reader.table(table).dimension)
+    return frozenset(table for table in embeddings if has_rows(reader, table) and not has_rows(previous, table))
+
+
 def _check_sizes(reader: Reader, previous: Reader, reads: Collection[Read]) -> None:
     """Compares two releases by the rows of the tables whose sizes no mirror has recorded."""
     known = _tables_of(reader, previous.release)
@@ -153,6 +167,7 @@ def _check_sizes(reader: Reader, previous: Reader, reads: Collection[Read]) -> N
 
 
 _ENDS_THERE = [True, False]
+_FIRST_ROWS = 64
 
 
 def _end_of(reader: Reader, table: str, rows: int) -> list[bool]:
