@@ -610,6 +610,13 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1563: [`promote` blamed lookups of the last ten seconds that nobody had made](1563-promote-blames-lookups-that-nobody-makes.md)
 - 1564: [A trainer's new ids were refused while status said that all was well](1564-held-room-refuses-ids-under-all-is-well.md)
 - 1565: [For five seconds after its relays restarted, a host's rankers held up no retirement](1565-retire-misses-hosts-after-relays-restart.md)
+- 1580: [A merge into a fixed weight was thrown away](1580-merge-into-a-fixed-weight-thrown-away.md)
+- 1581: [One host that was behind made Go and C rankers refuse](1581-lagging-host-ends-the-towers.md)
+- 1582: [An update of a fixed buffer was undone after `to()`](1582-update-of-a-cast-buffer-undone.md)
+- 1583: [A child that was forked during `libfreshet`'s first call hung](1583-fork-during-the-first-call.md)
+- 1584: [A program's signal handler overran Go's stack for signals](1584-handlers-overrun-gos-signal-stack.md)
+- 1585: [A bad pointer killed a program that had blocked all signals](1585-blocked-faults-kill-the-program.md)
+- 1586: [Rankers moved from an imported release to one with an extra table](1586-extra-table-after-an-import.md) (fixed in part)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

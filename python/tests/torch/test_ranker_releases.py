@@ -119,11 +119,14 @@ class TestAnExtraTableThatNoListShows:
         ranker.refresh()
         assert ranker.release == ("v2" if had_brands else "base")
 
-    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first ids are looked at")
-    def test_after_an_import_a_table_of_raw_ids_is_new_too(self, cluster, reader, eventually, tmp_path):
-        def run(*arguments):
-            subprocess.run(["freshet", *arguments, "--config", cluster.config], check=True)
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first ids are looked at")
+def test_after_an_import_a_table_of_raw_ids_is_new_too(eventually, tmp_path):
+    def run(*arguments):
+        subprocess.run(["freshet", *arguments, "--config", cluster.config], check=True)
+
+    tables = [*TABLES, {"name": "brands", "format": "fp32", "dimension": 4}]
+    with Cluster(tables) as cluster, freshet.Reader(cluster.relay_addresses) as reader:
         old = Model()
         save_file(nn.ModuleDict({**old.tables, "tower": old.tower}).state_dict(), tmp_path / "old.safetensors")
         run("import", tmp_path / "old.safetensors")
