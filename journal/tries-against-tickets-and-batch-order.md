@@ -11,6 +11,7 @@ A model that wrote neither change read [tickets](tickets.md) and [the order of a
 ## What held
 
 - **Four random runs of a whole cluster,** with four to six more writers on the same rows. They had kills, cuts, lost disks, killed trainers, deletes, a `ttl`, the capacity, rollbacks, exports and two rescues. The checker saw 1.3 million acknowledged rows and 30,798 put-backs, and no wrong one. The Python readers did not start in these runs, since the test had moved the binary away from its C library.
+- **A fifth run, twice, after the fixes** and with those readers, had no wrong row. Both times it reported that the C reader was never answered again. That was the test's own fault: it opens each new release with the relays' first addresses, and all of those had been replaced.
 - **An upgrade from `4783cbfe`** with a real checkpoint, made while three batches in ten yielded rows. All 3,000 rows kept their bytes and versions. That version's Python client then contended on the new origin, all three nodes were killed, and the origin and the host still agreed.
 - **A bulk batch and a bulk dense layer that were wholly overtaken** in Python. Each returned the later batch's versions.
 - **6,497 handlers that published,** at random moments, beside three other threads.
