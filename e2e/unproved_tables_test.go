@@ -74,3 +74,18 @@ func TestReopenChecksATableThatIsRetiredAndStillServed(t *testing.T) {
 	c.restoreAndOverride(backups)
 	c.checkCommandRefused("no rows of table items", "reopen")
 }
+
+func TestAForcedRollbackIntoAFirstLoadLeavesItsTableOpen(t *testing.T) {
+	c, half := startForRankersWithHistory(t), t.TempDir()
+	checkpoint := c.killImport("items")
+	halfWay := c.awaitRestorePoint()
+	c.mustCommand("import", checkpoint)
+	c.mustCommand("rollback", "--to", halfWay, "--force")
+	c.mustCommand("rollback", "--resume-writers")
+	c.expectTableState("items", freshetv1.Receipt_STATE_OPEN)
+	c.checkCommandRefused("went back into its first load", "release", "complete", "base")
+	c.mustCommand("export", half)
+	c.mustCommand("import", checkpoint, "--others", "delete")
+	c.expectTableState("items", freshetv1.Receipt_STATE_WHOLE)
+	c.checkCommandRefused("the export lacks", "import", half)
+}

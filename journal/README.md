@@ -277,6 +277,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against the origin's capacity, packed entries and moved rows](tries-against-the-origins-capacity.md)
 - [Tries against layers' memory, the relays' log and the deaf listener](tries-against-layers-logs-and-listeners.md)
 - [Second tries against rankers and releases](second-tries-against-rankers-and-releases.md)
+- [Tries against the catalog, its receipts and its lineage](tries-against-the-catalog.md)
 - [A new user's first hour with rollbacks, models, checkpoints and the chart](a-new-users-first-hour.md)
 - [Features meet in the audit, one step at a time](features-meet-in-the-audit.md)
 - [Tests that were replaced](tests-that-were-replaced.md)

@@ -12,7 +12,7 @@ The rows down to "removed relays" have changed. The others were read, and not te
 | what | bound | beyond it |
 |---|---|---|
 | a catalog's ancestors | 64 by name | The rest are known by their authors, for good. |
-| terms that points may begin | 2,048 in as many hours, and it was 1,024 with two for each load | One point an hour gets a term, and proves the earlier ones too. No salvage proves a load that ended after the last such point, so `reopen` leaves its tables open, or refuses. |
+| terms that points may begin | 2,048 in as many hours, and it was 1,024 with two for each load | One point an hour gets a term, and proves the earlier ones of its era too. No salvage proves a load that ended after the last such point, so `reopen` leaves its tables open, or refuses. |
 | points in a catalog | 64, or 8 with 256 groups | The later of two stands for both, which asks more of a rescue. A first load's point is kept for the length of the staleness bound. |
 | such young points | 1,024, or 32,768 versions | The oldest is merged, and a host that lags may refuse its table until it has the next load's rows. |
 | a table's earlier options | 4 sets | One more stands for the rest. If those scored differently, a rollback to that time is refused, and so is the import of its export into a table with options. |
@@ -52,5 +52,5 @@ Nothing can tell an old ancestor from an old fork unless something of each is ke
 
 An author is one process, until it is overridden or finds that it was frozen. The 64 names still decide for recent catalogs. I first meant to drop them, but two edits that race have one author, and the later would then seem to include the earlier.
 
-Two cases remain in which an old fork passes for an ancestor, each after a region was cut off for more than 64 catalogs. All catalogs of earlier versions count as one author's, so the fork may be from a restore before the upgrade.
+Two cases remain in which an old fork passes for an ancestor, each after a region was cut off for more than 64 catalogs. The fork may have been [that old at the upgrade](bugs/1574-fork-from-before-the-upgrade.md) from an earlier version.
 Or the origin's machines were restored with their memory, found no sign of it, and needed no override.

@@ -617,6 +617,11 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1584: [A program's signal handler overran Go's stack for signals](1584-handlers-overrun-gos-signal-stack.md)
 - 1585: [A bad pointer killed a program that had blocked all signals](1585-blocked-faults-kill-the-program.md)
 - 1586: [Rankers moved from an imported release to one with an extra table](1586-extra-table-after-an-import.md) (fixed in part)
+- 1570: [A load that ended during a rescue proved the loads that the restore had lost](1570-later-load-proves-a-lost-one.md)
+- 1571: [The second of two late regions retired the release that the origin had gone on with](1571-second-late-region-retires-a-release.md)
+- 1572: [One rank made up for another that had left its rows out](1572-one-rank-makes-up-for-another.md)
+- 1573: [A forced rollback into a first load left a part of the table whole](1573-rollback-into-a-first-load.md)
+- 1574: [A fork from before the upgrade passed for an ancestor](1574-fork-from-before-the-upgrade.md) (fixed in part)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // after returns the catalog once an author has recorded so many more, from a time on its wall clock.
@@ -83,5 +84,43 @@ func TestARemovedRelayIsNeverForgotten(t *testing.T) {
 	o.bound *= 2
 	if o.settle(); !o.IsRemoved("east", "old0") {
 		t.Error("whoever has its disk would be fed")
+	}
+}
+
+// older is after for an earlier version of Freshet.
+func older(t *testing.T, c *Catalog, wall uint64, catalogs int) *Catalog {
+	t.Helper()
+	c = after(t, c, 0, wall, catalogs)
+	c.Authors, c.Unauthored = nil, nil
+	return c
+}
+
+func TestAForkThatWasKnownAtTheUpgradeIsNeverTakenForAnAncestor(t *testing.T) {
+	backup := older(t, withOnlyBase(t).Catalog, 0, 100)
+	lost, restored := older(t, backup, 0, 3), older(t, backup, 1000, 3)
+	upgraded := after(t, restored, 1, 0, 100)
+	if !upgraded.Forks(lost) {
+		t.Error("the region gives up the lost catalog unread")
+	}
+	if shared := lost.lastShared([]*Catalog{upgraded}); shared != backup.Revision {
+		t.Errorf("they share revision %d, want %d", shared, backup.Revision)
+	}
+	poll := filesOfTwoRegions()
+	poll.Author, poll.Lost = 1, []*Catalog{lost}
+	merged := after(t, upgraded.Amend(poll), 1, 0, 100)
+	for i, ancestor := range []*Catalog{older(t, withOnlyBase(t).Catalog, 0, 1), backup, lost, restored} {
+		if ancestor.Merge(merged) != merged {
+			t.Errorf("a node that has ancestor %d does not take the new catalog", i)
+		}
+	}
+}
+
+func TestAForkThatWasForgottenBeforeTheUpgradeIsNotTakenForAnAncestor(t *testing.T) {
+	if knownbug.StillFails(t, "gives up the lost catalog") {
+		return
+	}
+	backup := older(t, withOnlyBase(t).Catalog, 0, 100)
+	if upgraded := after(t, older(t, backup, 1000, 100), 1, 0, 1); !upgraded.Forks(older(t, backup, 0, 3)) {
+		t.Error("the region gives up the lost catalog unread")
 	}
 }

@@ -42,6 +42,8 @@ type Catalog struct {
 	Lineage []Stamp `json:",omitempty"`
 	// Authors has, for good, the newest revision of each author among this catalog and all that it descends from.
 	Authors map[Author]uint64 `json:",omitempty"`
+	// Unauthored is, for good, the lineage as of the last catalog that an earlier version of Freshet recorded.
+	Unauthored []Stamp `json:",omitempty"`
 	Settings
 	// Releases has each release by name, and Switches the live ones; see switchKey. Both are empty until a release or a model is added; see releases.go.
 	Releases map[string]Release `json:",omitempty"`
@@ -178,8 +180,8 @@ func Decode(encoded []byte) (*Catalog, error) {
 	if len(c.Tables) > MaxTables || c.Bound < 0 {
 		return nil, fmt.Errorf("malformed catalog: it has %d tables and a bound of %v", len(c.Tables), c.Bound)
 	}
-	if len(c.Lineage) > maxLineage {
-		return nil, fmt.Errorf("malformed catalog: its lineage has %d entries", len(c.Lineage))
+	if longest := max(len(c.Lineage), len(c.Unauthored)); longest > maxLineage {
+		return nil, fmt.Errorf("malformed catalog: its lineage has %d entries", longest)
 	}
 	for name, table := range c.Tables {
 		if !table.Valid() || !table.Named(name) {

@@ -132,3 +132,15 @@ func TestAPointWithNoTermOfItsOwnIsProvedByTheNextThatHasOne(t *testing.T) {
 		t.Errorf("no salvage can prove any of %+v", moments)
 	}
 }
+
+// The load that ends during a rescue follows none of the rows that the restore has lost.
+func TestAPointOfALaterEraProvesNoEarlierOne(t *testing.T) {
+	lost := NewPoint([]row.Version{10, 10}, []uint64{7, 7}, 1, 1)
+	later := NewPoint([]row.Version{20, row.Version(20).NextEra(time.Unix(0, 0))}, []uint64{9, 9}, 2, 2)
+	later.OwnTerms = true
+	r := Receipts{Points: []Point{lost}}
+	r.lendTerms(later)
+	if kept, overridden := r.Points[0].MomentsOf(0), r.Points[0].MomentsOf(1); len(kept) != 2 || len(overridden) != 1 {
+		t.Errorf("the group that has kept its log has the proofs %+v, and the overridden one %+v", kept, overridden)
+	}
+}

@@ -25,7 +25,7 @@ const maxLineage = 64
 
 // Author is the random id of one origin process, for as long as its log of group 0 does not go back. Each catalog that an author
 // gets recorded therefore descends from all its earlier ones, and the newest of them stands for them all, as in a vector clock.
-// Zero stands for all earlier versions of Freshet, whose catalogs count as one line.
+// Zero stands for all earlier versions of Freshet. Their catalogs may have forked too, so the last of those stay named, in Unauthored.
 type Author uint64
 
 // Stamp names one catalog. The hash tells apart two that were given the same revision.
@@ -39,20 +39,25 @@ func (c *Catalog) stamped() bool { return c != nil && len(c.Lineage) > 0 }
 
 // stamp gives a catalog that is not shared yet its revision, and a lineage that has all of its parents'.
 func (c *Catalog) stamp(author Author, revision uint64, parents []*Catalog) {
-	c.Revision, c.Lineage, c.Authors = revision, nil, map[Author]uint64{author: revision}
+	c.Revision, c.Lineage, c.Unauthored, c.Authors = revision, nil, nil, map[Author]uint64{author: revision}
 	for _, parent := range parents {
 		if parent.stamped() {
-			c.Lineage = append(c.Lineage, parent.Lineage...)
+			c.Lineage, c.Unauthored = append(c.Lineage, parent.Lineage...), append(c.Unauthored, parent.unauthored()...)
 			for earlier, newest := range parent.authors() {
 				c.Authors[earlier] = max(c.Authors[earlier], newest)
 			}
 		}
 	}
-	slices.SortFunc(c.Lineage, func(a, b Stamp) int { return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Hash, b.Hash)) })
-	c.Lineage = slices.Compact(c.Lineage)
+	c.Lineage, c.Unauthored = newestOf(c.Lineage), newestOf(c.Unauthored)
 	sum := sha256.Sum256(c.Encode())
-	c.Lineage = append(c.Lineage, Stamp{Revision: revision, Hash: binary.BigEndian.Uint32(sum[:])})
-	c.Lineage = c.Lineage[max(0, len(c.Lineage)-maxLineage):]
+	c.Lineage = newestOf(append(c.Lineage, Stamp{Revision: revision, Hash: binary.BigEndian.Uint32(sum[:])}))
+}
+
+// newestOf puts some stamps in order, and returns as many as a lineage names.
+func newestOf(stamps []Stamp) []Stamp {
+	slices.SortFunc(stamps, func(a, b Stamp) int { return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Hash, b.Hash)) })
+	stamps = slices.Compact(stamps)
+	return stamps[max(0, len(stamps)-maxLineage):]
 }
 
 // authors returns Authors, also for a catalog from before there were any.
@@ -63,12 +68,30 @@ func (c *Catalog) authors() map[Author]uint64 {
 	return c.Authors
 }
 
-// namedAbove returns a revision above which the lineage names every ancestor.
-func (c *Catalog) namedAbove() uint64 {
-	if len(c.Lineage) < maxLineage {
+// unauthored returns Unauthored, also for a catalog from before there were authors.
+func (c *Catalog) unauthored() []Stamp {
+	if len(c.Authors) == 0 {
+		return c.Lineage
+	}
+	return c.Unauthored
+}
+
+// namedAbove returns a revision above which a lineage names every ancestor.
+func namedAbove(lineage []Stamp) uint64 {
+	if len(lineage) < maxLineage {
 		return 0
 	}
-	return c.Lineage[0].Revision
+	return lineage[0].Revision
+}
+
+// lastOfBoth returns the revision of the newest catalog that two lineages name, or zero.
+func lastOfBoth(ours, theirs []Stamp) uint64 {
+	for _, stamp := range slices.Backward(ours) {
+		if slices.Contains(theirs, stamp) {
+			return stamp.Revision
+		}
+	}
+	return 0
 }
 
 // Includes reports whether c is the other catalog, or was recorded in the knowledge of it.
@@ -82,8 +105,10 @@ func (c *Catalog) Includes(other *Catalog) bool {
 		return c.stamped() || c.mergeUnstamped(other) == c
 	case slices.Contains(c.Lineage, other.Lineage[len(other.Lineage)-1]):
 		return true
-	case !c.stamped() || other.Revision > c.namedAbove():
+	case !c.stamped() || other.Revision > namedAbove(c.Lineage):
 		return false
+	case len(other.Authors) == 0 && other.Revision > namedAbove(c.unauthored()):
+		return slices.Contains(c.unauthored(), other.Lineage[len(other.Lineage)-1])
 	}
 	ours := c.authors()
 	for author, newest := range other.authors() {
@@ -110,15 +135,18 @@ func (c *Catalog) lastShared(others []*Catalog) (last uint64) {
 }
 
 func (c *Catalog) lastSharedWith(other *Catalog) (last uint64) {
-	for _, stamp := range slices.Backward(c.Lineage) {
-		if slices.Contains(other.Lineage, stamp) {
-			return stamp.Revision
-		}
+	if last = lastOfBoth(c.Lineage, other.Lineage); last != 0 {
+		return last
 	}
+	last = lastOfBoth(c.unauthored(), other.unauthored())
 	theirs := other.authors()
 	for author, newest := range c.authors() {
-		// Both lineages would name a later one. If they do not, the author's machine was rolled back with its memory.
-		if shared := min(newest, theirs[author]); shared <= max(c.namedAbove(), other.namedAbove()) {
+		// Both lineages would name a later one. If they do not, the author's own catalogs have forked, as on a machine that was rolled back with its memory.
+		unnamedUpTo := max(namedAbove(c.Lineage), namedAbove(other.Lineage))
+		if author == 0 && len(c.unauthored()) > 0 && len(other.unauthored()) > 0 {
+			unnamedUpTo = max(namedAbove(c.unauthored()), namedAbove(other.unauthored()))
+		}
+		if shared := min(newest, theirs[author]); shared <= unnamedUpTo {
 			last = max(last, shared)
 		}
 	}
@@ -151,7 +179,7 @@ func (c *Catalog) absorb(lost *Catalog, shared, revision uint64, poll Poll) {
 	}
 	c.absorbModels(lost)
 	c.absorbReceipts(lost, shared, revision, poll)
-	c.absorbReleases(lost, shared, revision, poll)
+	c.absorbReleases(lost, poll)
 	if lost.AnyBound() > c.AnyBound() {
 		c.LongestBound = lost.AnyBound()
 	}

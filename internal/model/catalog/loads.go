@@ -27,6 +27,8 @@ const (
 	Lost
 	// Abandoned stands for a first publish whose trainer was replaced by one that leaves rows out.
 	Abandoned
+	// CutBack stands for the part of a first load that a forced rollback has deleted.
+	CutBack
 )
 
 // Load is something that fills tables.
@@ -101,6 +103,8 @@ func (l Load) Reason(release string) string {
 		return "a rollback has not finished: wait for it, or run it again"
 	case HalfLoaded:
 		return fmt.Sprintf("the export or salvage %q was made during a load: import one that is whole, or run %s if it has all the rows", l.Name, force)
+	case CutBack:
+		return "a rollback went back into its first load: import all of it again with --others delete, or start its trainer, or run " + force + " if it needs no more rows"
 	case Abandoned:
 		return "a trainer did not finish its first publish, and the next had initial=False: attach one with initial=True, or run " + force + " if its rows are not needed"
 	case Lost:
@@ -295,6 +299,9 @@ func (e Edit) FinishLoad(load Load, endings map[string]Ending, point Point) {
 	}
 	outcomes, isEverywhere := map[row.Table]Outcome{}, map[string]bool{}
 	partial := Load{Kind: HalfLoaded, Name: load.Name, Began: e.revision}
+	if load.Kind == Rollback {
+		partial.Kind = CutBack
+	}
 	for name, ending := range endings {
 		if c.CheckFillable([]string{name}) != nil {
 			continue // it has been retired meanwhile

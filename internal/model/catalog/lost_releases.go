@@ -7,7 +7,7 @@ func (r Release) completedSince(before Release) bool {
 }
 
 // absorbReleases is the part of absorb that keeps a restored origin from undoing a switch or a retirement.
-func (c *Catalog) absorbReleases(lost *Catalog, shared, revision uint64, poll Poll) {
+func (c *Catalog) absorbReleases(lost *Catalog, poll Poll) {
 	if !lost.HasReleases() {
 		return
 	}
@@ -20,18 +20,14 @@ func (c *Catalog) absorbReleases(lost *Catalog, shared, revision uint64, poll Po
 		case c.hasNamesakeOf(lost, name):
 			continue
 		case !poll.RescueOver: // `freshet reopen` will hold the record against the rows
-		case theirs.State.Ended() && recorded && !ours.State.Ended() && (c.IsLive(name) || ours.Changed > shared):
-			// The origin has gone on with it, so it may have the only copy of acknowledged rows. The date shields it from other late regions too.
-			ours.Changed = revision
-			c.Releases[name] = ours
+		case theirs.State.Ended() && recorded && !ours.State.Ended():
+			// The origin may have the only copy of rows that it has acknowledged since, and plain publishes leave no trace in a catalog.
 			continue
 		case theirs.completedSince(ours) && ours.State == Complete:
 			continue
 		case theirs.completedSince(ours), theirs.State == Complete && ours.State == Loading:
 			// The origin has lost the completion, and so may have lost any of the rows.
 			theirs = theirs.loadingAgain()
-		case theirs.State == Retired && recorded && !ours.State.Ended():
-			theirs.State = Retiring // the origin has its rows again
 		}
 		if !recorded || theirs.Model == ours.Model && theirs.supersedes(ours) {
 			c.Releases[name] = theirs

@@ -46,3 +46,13 @@ func TestALostPromotionIsNoneOfANamesake(t *testing.T) {
 		t.Errorf("%s is live", live)
 	}
 }
+
+// The first region's switch leaves the release live nowhere, and plain publishes have left no trace of it in the catalog.
+func TestASecondLateRegionDoesNotRetireWhatTheFirstHasSwitchedFrom(t *testing.T) {
+	backup := withOnlyBase(t).Catalog
+	switched := edited(t, withCompleteV2(t, backup), promoteV2)
+	retired := edited(t, switched, func(e Edit) error { return e.Retire(BaseRelease) })
+	if restored := afterReopen(afterReopen(backup, switched), retired); restored.Releases[BaseRelease].State != Complete || !restored.Includes(retired) {
+		t.Errorf("the releases are %+v", restored.Releases)
+	}
+}

@@ -97,6 +97,7 @@ func (c *Catalog) addPoint(point Point, revision uint64) {
 }
 
 // lendTerms lets a point that has terms of its own prove the earlier ones that got none, since it follows all their rows.
+// That holds only within an era. After an override or a resume, the earlier point may be one whose rows the origin has lost.
 func (r *Receipts) lendTerms(later Point) {
 	for i, point := range r.Points {
 		if point.OwnTerms || len(point.Tags) == 0 || !later.OwnTerms || point.Versions[0] >= later.Versions[0] {
@@ -104,7 +105,7 @@ func (r *Receipts) lendTerms(later Point) {
 		}
 		point.Salvaged = copyOf(point.Salvaged)
 		for group, version := range point.Versions {
-			if moment := later.MomentsOf(group)[0]; !point.Salvaged[group].OwnTerm && moment.Version > version {
+			if moment := later.MomentsOf(group)[0]; !point.Salvaged[group].OwnTerm && moment.Version > version && moment.Version.Era() == version.Era() {
 				point.Salvaged[group] = moment
 			}
 		}

@@ -162,12 +162,16 @@ func (s *releaseService) takeTurn(ctx context.Context, steps []*loadStep) (revis
 // apply adds the step to an edit. A trainer may leave rows out of only some of its tables, and is then on record as two loads.
 func (step *loadStep) apply(known *catalog.Catalog, edit catalog.Edit, groupZero *ledger.Ledger, point catalog.Point) error {
 	edit.Abandon(step.abandoned)
+	isPartial := func(name string) bool { // the last rank's end speaks for all of them
+		speaksForAll := step.finished && step.load.Kind == catalog.Trainer && step.details[name].GetParts() > 0
+		return step.leavesRowsOut(known, name) || speaksForAll && groupZero.SomePartLeavesRowsOut(known.Tables[name])
+	}
 	for _, leavesRowsOut := range []bool{false, true} {
 		load := step.load
 		load.LeavesRowsOut = leavesRowsOut
-		tables := slices.DeleteFunc(slices.Clone(step.tables), func(name string) bool { return step.leavesRowsOut(known, name) != leavesRowsOut })
+		tables := slices.DeleteFunc(slices.Clone(step.tables), func(name string) bool { return isPartial(name) != leavesRowsOut })
 		if step.finished {
-			edit.FinishLoad(load, step.endings(known, groupZero, tables), point)
+			edit.FinishLoad(load, step.endings(known, groupZero, tables, leavesRowsOut), point)
 		} else if err := edit.BeginLoad(load, tables, step.startsEmpty); err != nil {
 			return err
 		}
@@ -297,6 +301,7 @@ func trainerSteps(known *catalog.Catalog, steps []*loadStep) (all []ledger.Train
 			}
 			given := step.details[name]
 			next := ledger.TrainerStep{Table: table, Part: int(given.GetPart()), Parts: int(given.GetParts()), Plan: given.GetPlan(), Finished: step.finished}
+			next.LeavesRowsOut = step.leavesRowsOut(known, name)
 			if next.Parts == 0 {
 				next.Writer = xxh3.HashString(step.writer)
 			}
@@ -315,7 +320,7 @@ func trainerSteps(known *catalog.Catalog, steps []*loadStep) (all []ledger.Train
 }
 
 // endings says what a finished step has made of some of its tables. It leaves out those that still wait for other trainers.
-func (step *loadStep) endings(known *catalog.Catalog, groupZero *ledger.Ledger, tables []string) map[string]catalog.Ending {
+func (step *loadStep) endings(known *catalog.Catalog, groupZero *ledger.Ledger, tables []string, leavesRowsOut bool) map[string]catalog.Ending {
 	endings := map[string]catalog.Ending{}
 	for _, name := range tables {
 		given, table := step.details[name], known.Tables[name]
@@ -330,7 +335,7 @@ func (step *loadStep) endings(known *catalog.Catalog, groupZero *ledger.Ledger, 
 				continue
 			}
 			ending.Outcome = catalog.Added
-			if given.GetParts() > 0 && !step.leavesRowsOut(known, name) {
+			if given.GetParts() > 0 && !leavesRowsOut {
 				ending.Outcome = catalog.Replaced
 			}
 		}

@@ -56,6 +56,7 @@ func TestATrainerThatLeavesRowsOutMakesUpForNoKilledOne(t *testing.T) {
 	begin(0)                                                           // it is killed
 	finish(freshetv1.Receipt_STATE_OPEN, begin(0, "items"), begin(1, "items"))
 	finish(freshetv1.Receipt_STATE_OPEN, begin(0, "items"), begin(1, "items"))
+	finish(freshetv1.Receipt_STATE_OPEN, begin(0, "items"), begin(1)) // the last to finish has only its own part
 	finish(freshetv1.Receipt_STATE_WHOLE, begin(0), begin(1))
 }
 

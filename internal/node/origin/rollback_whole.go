@@ -147,7 +147,10 @@ func (s *rollbackService) closeAfterRestoring(ctx context.Context, r ledger.Roll
 			switch table := known.Tables[name]; {
 			case !r.GivenUp && receipt.State == freshetv1.Receipt_STATE_WHOLE && known.TableState(table) != catalog.Whole:
 				endings[name] = catalog.Ending{Outcome: catalog.Replaced, FillsNothing: !held[table]}
-			case known.HasLoad(catalog.Rollback, table):
+			case !known.HasLoad(catalog.Rollback, table):
+			case receipt.State == freshetv1.Receipt_STATE_FIRST_LOAD && held[table] && known.TableState(table) != catalog.FirstLoad:
+				endings[name] = catalog.Ending{Outcome: catalog.Partial} // the load has ended since, and no longer keeps the table open
+			default:
 				endings[name] = catalog.Ending{Outcome: catalog.Unvouched, FillsNothing: !held[table]}
 			}
 		}

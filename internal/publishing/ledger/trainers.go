@@ -23,6 +23,8 @@ type TrainerStep struct {
 	Finished    bool   `json:",omitzero"`
 	// Plan stands for how the table is divided among the parts.
 	Plan uint64 `json:",omitzero"`
+	// LeavesRowsOut says that the trainer does not publish the rows which the table lacks.
+	LeavesRowsOut bool `json:",omitzero"`
 	// Forget says what is void of the earlier steps.
 	Forget Forget `json:",omitzero"`
 	// Proofs, unless empty, makes this a step that has only a Table besides (checkpoints.go).
@@ -48,6 +50,8 @@ type trainers struct {
 	Plan  uint64 `json:",omitzero"`
 	// Unfinished has a bit for each part whose last step is not an end.
 	Unfinished []byte `json:",omitempty"`
+	// LeftOut has a bit for each part whose last trainer leaves rows out. It is empty until there is one.
+	LeftOut []byte `json:",omitempty"`
 	// Writers are the unfinished trainers that have named no part.
 	Writers []uint64 `json:",omitempty"`
 	olderRuns
@@ -90,9 +94,9 @@ func (t trainers) after(step TrainerStep) trainers {
 	}
 	switch step.Forget {
 	case ForgetAll:
-		t.Writers, t.Unfinished = nil, nil
+		t.Writers, t.Unfinished, t.LeftOut = nil, nil, nil
 	case ForgetUnfinished:
-		t.Writers, t.Unfinished = nil, make([]byte, len(t.Unfinished))
+		t.Writers, t.Unfinished, t.LeftOut = nil, make([]byte, len(t.Unfinished)), nil
 	}
 	if step.Parts == 0 {
 		t.Writers = slices.DeleteFunc(slices.Clone(t.Writers), func(writer uint64) bool { return writer == step.Writer })
@@ -102,26 +106,44 @@ func (t trainers) after(step TrainerStep) trainers {
 		return t
 	}
 	if step.Parts != t.Parts || step.Plan != t.Plan { // the parts that have finished were others
-		t.Parts, t.Plan, t.Unfinished = step.Parts, step.Plan, nil
+		t.Parts, t.Plan, t.Unfinished, t.LeftOut = step.Parts, step.Plan, nil, nil
 	}
-	t.Unfinished = slices.Clone(t.Unfinished)
 	if len(t.Unfinished) == 0 {
 		t.Unfinished = make([]byte, (t.Parts+7)/8)
 		for part := range t.Parts {
 			t.Unfinished[part/8] |= 1 << (part % 8)
 		}
 	}
-	t.Unfinished[step.Part/8] &^= 1 << (step.Part % 8)
-	if !step.Finished {
-		t.Unfinished[step.Part/8] |= 1 << (step.Part % 8)
+	t.Unfinished = withBit(t.Unfinished, step, !step.Finished)
+	if step.LeavesRowsOut || len(t.LeftOut) > 0 {
+		t.LeftOut = withBit(t.LeftOut, step, step.LeavesRowsOut)
 	}
 	return t
+}
+
+// withBit returns a copy of the parts' bits, in which that of a step's part is set or cleared.
+func withBit(bits []byte, step TrainerStep, isSet bool) []byte {
+	next := make([]byte, (step.Parts+7)/8)
+	copy(next, bits)
+	next[step.Part/8] &^= 1 << (step.Part % 8)
+	if isSet {
+		next[step.Part/8] |= 1 << (step.Part % 8)
+	}
+	return next
+}
+
+func hasAnyBit(bits []byte) bool {
+	return slices.ContainsFunc(bits, func(eight byte) bool { return eight != 0 })
+}
+
+// SomePartLeavesRowsOut reports whether a table's trainers, even once they have all finished, have not published all of it. It may be called at any time.
+func (l *Ledger) SomePartLeavesRowsOut(table row.Table) bool {
+	return hasAnyBit(l.currentChanges().Trainers[table].LeftOut)
 }
 
 // TrainersHaveFinished reports whether no trainer's first publish into a table is left, given the number of parts that the last has named.
 // Parts that have all finished are the whole table, so they make up for any other trainer. It may be called at any time.
 func (l *Ledger) TrainersHaveFinished(table row.Table, parts int) bool {
 	t := l.currentChanges().Trainers[table]
-	noPartIsLeft := !slices.ContainsFunc(t.Unfinished, func(bits byte) bool { return bits != 0 })
-	return noPartIsLeft && (parts > 0 || len(t.Writers) == 0)
+	return !hasAnyBit(t.Unfinished) && (parts > 0 || len(t.Writers) == 0)
 }
