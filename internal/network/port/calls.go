@@ -3,6 +3,8 @@ package port
 import (
 	"context"
 	"math"
+	"path"
+	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
@@ -18,10 +20,22 @@ const (
 	maxArriving = 4096
 	// maxStreams may be open for each streaming method.
 	maxStreams = 4096
-	// ordinaryRequest bounds a request of any method but a publish, whatever the node's own limit.
+	// ordinaryRequest bounds a request of most methods, whatever the node's own limit.
+	ordinaryRequest = 1 << 20
+	// tablesRequest bounds one that may list every table, which no reader may send.
 	// The largest is the end of a load of 10,000 tables, which may name each three times, and give its options.
-	ordinaryRequest = 8 << 20
+	tablesRequest = 8 << 20
 )
+
+// requestLimit is for a method that carries neither publishes nor lookups.
+func requestLimit(method string) int64 {
+	switch strings.TrimPrefix(path.Dir(method), "/") {
+	case freshetv1.ReleaseService_ServiceDesc.ServiceName, freshetv1.TableService_ServiceDesc.ServiceName,
+		freshetv1.RollbackService_ServiceDesc.ServiceName, freshetv1.WriterService_ServiceDesc.ServiceName:
+		return tablesRequest
+	}
+	return ordinaryRequest
+}
 
 // traffic is what a method carries, which decides how its memory is counted.
 type traffic int
@@ -107,7 +121,7 @@ func (cs *calls) limitStreams(server *grpc.Server) {
 // A call that ends without a request, because its client gave up or sent nonsense, never reaches
 // an interceptor. It stays in the pool until it is found to have ended, which costs no goroutine.
 func (cs *calls) begin(ctx context.Context, from *metered, info *tap.Info) *call {
-	c := &call{from: from, traffic: trafficOf[info.FullMethodName], maxRequest: ordinaryRequest, headerCost: costOfHeaders(info), arrivals: cs.ordinary}
+	c := &call{from: from, traffic: trafficOf[info.FullMethodName], maxRequest: requestLimit(info.FullMethodName), headerCost: costOfHeaders(info), arrivals: cs.ordinary}
 	c.Context, c.cancel = context.WithCancel(ctx)
 
 	from.mu.Lock()
