@@ -574,6 +574,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1281: [Dense layers took hosts and relays far past their memory limit](1281-layers-pass-the-memory-limit.md)
 - 1292: [With uneven groups, ids were refused from 59% of the capacity](1292-uneven-groups-fill-early.md)
 - 1401: [New relays never took over from lost ones, on a thin link with a short target](1401-pings-silence-a-new-relay.md)
+- 1410: [Any reader could make an origin node hold 450 MB of unread answers](1410-larger-requests-for-every-method.md)
 - 1422: [Restarted ranks ended a first load early, and hosts answered "not found" for most of the table](1422-restarted-ranks-end-a-first-load-early.md)
 - 1425: [A trainer whose every row was refused left its tables open, and so blocked the way back to the old release](1425-refused-trainer-blocks-the-way-back.md)
 - 1427: [A growing embedding starved its later rows, and its first load ended without them](1427-growing-embedding-starves-its-later-rows.md)

@@ -1,0 +1,86 @@
+"""Known issues of the adapters. Each test is expected to fail until its bug is fixed."""
+
+import contextlib
+import time
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+import freshet.torch
+from freshet.local import Cluster
+
+X = torch.ones(5, 8)
+
+
+@pytest.fixture
+def cluster():
+    users = {"name": "users", "format": "fp32", "dimension": 8, "ttl": "4s", "max_expiry_share": 1}
+    with Cluster([users, {"name": "tower", "format": "fp32", "dense": True}]) as cluster:
+        yield cluster
+
+
+class WithSines(nn.Linear):
+    def __init__(self, difference):
+        super().__init__(8, 1)
+        self.register_buffer("sines", torch.arange(320_000.0).sin(), persistent=False)
+        self.sines[0] += difference
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a sketch cannot show so small a difference")
+def test_a_large_buffer_that_differs_in_one_place_is_refused(publisher, reader, eventually):
+    freshet.torch.attach(publisher, [], {"tower": WithSines(0)}).close()
+    eventually(lambda: freshet.torch.load_dense(reader, "tower", WithSines(0)))
+    with pytest.raises(ValueError, match="has other values than its trainer's"):
+        freshet.torch.load_dense(reader, "tower", WithSines(0.01))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a part of the step")
+def test_noise_that_lasts_into_the_next_pass_is_not_published(publisher):
+    first, tower, published = nn.Embedding(5, 8), nn.Linear(8, 1), [0.0]
+    optimizer = torch.optim.SGD([*first.parameters(), *tower.parameters()], lr=0.01)
+
+    def note(batch, _):
+        if batch.table.dense and batch.ids[0] == 0:
+            published.append(float(batch.values.view(np.float32).max()))
+
+    modules, often = {"users": first, "tower": tower}, {"every": 0.05, "dense_every": 0.05}
+    with (
+        contextlib.suppress(ValueError),
+        freshet.torch.attach(publisher, optimizer, modules, on_published=note, **often),
+    ):
+        for number in range(2000):
+            vectors = first(torch.arange(5))
+            tower.bias.data += (1000, -1000)[number % 2]
+            optimizer.zero_grad()
+            tower(vectors).tanh().mean().backward()
+            optimizer.step()
+            time.sleep(0.013)
+            if number % 2 and max(published) > 500:
+                break
+    assert max(published) < 500
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing records that a row has expired")
+def test_a_restarted_mirror_leaves_expired_rows_out(publisher, reader, eventually):
+    users = nn.Embedding(100, 8)
+
+    def served():
+        return int(reader.lookup("users", range(100)).found.sum())
+
+    freshet.torch.attach(publisher, [], {"users": users}).close()
+    eventually(lambda: served() == 100)
+    eventually(lambda: publisher.publish("users", [0], users.weight[:1].detach()).all() and served() == 1)
+    mirror = freshet.torch.attach(publisher, [], {"users": users}, expired_rows="leave")
+    mirror.close()
+    assert mirror.published == 0
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="PyTorch cannot copy such a module")
+@pytest.mark.filterwarnings("ignore:.*weight_norm")
+def test_a_tower_under_the_old_weight_norm_is_served(publisher, reader, eventually):
+    trained, model = (nn.utils.weight_norm(nn.Linear(8, 1)) for _ in range(2))
+    freshet.torch.attach(publisher, [], {"tower": trained}).close()
+    with torch.no_grad():
+        eventually(lambda: torch.equal(freshet.torch.Ranker(reader, model, {"tower": model})(X), trained(X)))
