@@ -623,6 +623,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1572: [One rank made up for another that had left its rows out](1572-one-rank-makes-up-for-another.md)
 - 1573: [A forced rollback into a first load left a part of the table whole](1573-rollback-into-a-first-load.md)
 - 1574: [A fork from before the upgrade passed for an ancestor](1574-fork-from-before-the-upgrade.md) (fixed in part)
+- 1610: [A load lands over a later batch whose answer was lost](1610-load-lands-over-a-batch-in-doubt.md) (open)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
