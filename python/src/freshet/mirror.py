@@ -119,7 +119,7 @@ class TowerSource(Protocol):
         """Raises ValueError if the module has changed in a way that cannot be followed."""
 
     def parts(self) -> list[Part]:
-        """Its parameters, in the order of its lineage."""
+        """The tensors of its lineage, in their order."""
 
 
 class Device(Protocol):
@@ -241,6 +241,7 @@ class Mirror:
             return
         self._cut_short = False
         self._end_block()
+        self._proofs.note_update()
         if self._is_mid_update():
             self._note_training()
         else:
@@ -402,9 +403,8 @@ class Mirror:
         for source, queue in self._embeddings.items():
             name = source.table.name
             if any(self._proofs.unproven(source.lineage, proven[name])):
-                has_rows = check_same_rows(
-                    origin, self._publisher.grid(name), queue.changes, source.rows, source.copy_some
-                )
+                grid, deletes = self._publisher.grid(name), self._options.extra_rows == "delete"
+                has_rows = check_same_rows(origin, grid, queue.changes, source.rows, source.copy_some, deletes=deletes)
                 empty += [] if has_rows else [name]
         for tower in self._towers:
             name = tower.table.name

@@ -2,8 +2,8 @@
 
 Most formats keep only tensors, so the proof is a digest of the weights. A thread of its own sends it, and saving never
 waits for the origin. Weights that are as they were at attach are no proof, since a fixed seed may draw them again.
-They count only as part of a whole model that has changed. If they had no proof at attach, they are those with which
-the run begins, and a checkpoint of them does not name it either.
+They count only as part of a whole model that has changed or had a proof. If they had none, they are those with which
+the run begins, and may be untrained. The origin is told that too, and no name speaks for those very weights.
 """
 
 import contextlib
@@ -52,42 +52,58 @@ class Proofs:
         self._runs: Mapping[str, int] = {}
         self._first: Collection[Lineage] = ()  # those that had no proof at attach
         self._unsent: queue.SimpleQueue[tuple[str, int] | None] = queue.SimpleQueue()  # None ends them.
+        self._runs_are_named = threading.Event()
         self._thread: threading.Thread | None = None
 
     def claims(self) -> set[int]:
         """All by which the model could prove its descent."""
         self._at_attach = {lineage: lineage.digest() for lineage in self._lineages}
         names = {name for lineage in self._lineages for names in lineage.names() for name in names}
-        return {*names, *self._at_attach.values(), _joint(self._at_attach)}
+        return {*names, *self._at_attach.values(), _joint(self._at_attach), _as_first(self._at_attach)}
 
     def unproven(self, lineage: Lineage, proven: Collection[int]) -> list[bool]:
         """For each parameter, whether it lacks a proof among the claims that the origin has confirmed."""
         is_checkpoint = self._at_attach[lineage] in proven or _joint(self._at_attach) in proven
-        return [not is_checkpoint and names.isdisjoint(proven) for names in lineage.names()]
+        is_first = _as_first(self._at_attach) in proven
+        return [not is_checkpoint and (is_first or names.isdisjoint(proven)) for names in lineage.names()]
 
     @contextlib.contextmanager
     def following(self, runs: Mapping[str, int], proven: Mapping[str, Collection[int]]) -> Iterator[None]:
         """Notes each checkpoint, and the last weights, which the trainer may save later. runs has each table's."""
         self._runs = runs
         self._first = {each for each in self._lineages if any(self.unproven(each, proven[each.table.name]))}
-        own_names = [(each, name) for each in self._lineages for name in each.own_names()]
+        own_names = [(each, name) for each in self._lineages for name in each.own_names(proven[each.table.name])]
+        as_first = [(each, _as_first(self._at_attach)) for each in self._first]
         with contextlib.ExitStack() as stack:
             for each in self._lineages:
                 stack.enter_context(each.joined(runs[each.table.name], functools.partial(self._note_save, each)))
             self._send((each, name) for each, name in own_names if each not in self._first)
+            self._send(as_first)
             yield
             self._saved = {}
             changed = [each for each in self._lineages if self._note_digest(each) != self._at_attach[each]]
-            if not changed:  # The model was trained beforehand, and the next job goes on from its checkpoint.
-                self._send(own_names)
+            # If nothing has changed, the next job may load these weights, train them, and only then attach. They get
+            # a name that the origin forgets no later than that they are the first.
+            aliases = {} if changed else dict.fromkeys(self._first, draw_name())
+            for each in self._lineages:
+                each.leave(aliases.get(each, runs[each.table.name]))
+            if aliases:
+                self._send([*own_names, *aliases.items(), *as_first])
 
     def start(self, *, names_the_runs: bool) -> None:
         """The origin has given the tables their runs. Only for rank 0 are those sure to be this trainer's."""
-        thread = threading.Thread(target=self._run, args=[names_the_runs], name="freshet-proofs", daemon=True)
+        if names_the_runs:
+            self._runs_are_named.set()
+        thread = threading.Thread(target=self._run, name="freshet-proofs", daemon=True)
         thread.start()
         self._thread = thread
 
+    def note_update(self) -> None:
+        """Ranks train together, so rank 0 has attached by now."""
+        self._runs_are_named.set()
+
     def stop(self, deadline: float) -> None:
+        self._runs_are_named.set()
         self._unsent.put(None)
         if self._thread:
             self._thread.join(max(deadline - time.monotonic(), 0))
@@ -102,11 +118,12 @@ class Proofs:
     def _note_digest(self, lineage: Lineage) -> int:
         self._saved[lineage] = digest = lineage.digest()
         if digest != self._at_attach[lineage]:
+            self.note_update()
             self._send([(lineage, digest)])
         if len(self._saved) == len(self._lineages):
             whole, self._saved = self._saved, {}
             unchanged = [each for each in whole if whole[each] == self._at_attach[each]]
-            if len(unchanged) < len(whole):
+            if len(unchanged) < len(whole) or not self._first:
                 self._send(zip(unchanged, itertools.repeat(_joint(whole))))
         return digest
 
@@ -114,16 +131,17 @@ class Proofs:
         for lineage, proof in proofs:
             self._unsent.put((lineage.table.name, proof))
 
-    def _run(self, names_the_runs: bool) -> None:
+    def _run(self) -> None:
+        self._runs_are_named.wait()
         try:
             # A trainer that has been replaced must not speak for its successor's run.
-            receipts = self._origin.list_receipts(list(self._runs)) if names_the_runs else {}
+            receipts = self._origin.list_receipts(list(self._runs))
             for proofs in itertools.chain([list(self._runs.items())], self._batches()):
                 request = RecordProofsRequest()
                 for table, proof in proofs:
                     request.tables[table].proofs.append(proof)
                 for table, each in request.tables.items():
-                    each.run = receipts[table].run if receipts else 0
+                    each.run = receipts[table].run
                     each.proofs.append(self._runs[table])  # A rank that began later may have renamed the run.
                 self._origin.record_proofs(request)
         except FreshetError as error:
@@ -142,3 +160,8 @@ class Proofs:
 
 def _joint(digests: Mapping[Lineage, int]) -> int:
     return digest_of_all(sorted(digests.values()))
+
+
+def _as_first(digests: Mapping[Lineage, int]) -> int:
+    """It is recorded like a proof, and says that the run began with these weights."""
+    return digest_of_all([0, _joint(digests)])

@@ -36,24 +36,33 @@ class Lineage(Protocol):
     def names(self) -> Sequence[Set[int]]:
         """For each parameter, the names of the runs that it descends from."""
 
-    def own_names(self) -> Set[int]:
-        """Those under which it has been saved with no mirror, since it was last loaded."""
+    def own_names(self, proven: Collection[int]) -> Set[int]:
+        """Those of its saves with no mirror, since it was last loaded or mirrored.
+
+        Unless it had a proven name all that time, they are only those of the weights that it has now.
+        """
 
     def joined(self, run: int, on_save: Callable[[], bool]) -> AbstractContextManager[None]:
         """Inside, its weights are that run's, whatever it loads. on_save says whether a checkpoint may name the run."""
 
+    def leave(self, name: int) -> None:
+        """Its checkpoints carry that name for as long as its weights are those of the last digest."""
+
 
 class Part(NamedTuple):
-    """A tower's parameter, as a range of its row."""
+    """A tower's parameter or buffer, as a range of its row."""
 
     name: str
     columns: slice
 
 
 def check_same_rows(
-    origin: OriginReader, grid: Grid, changes: Changes, rows: int, copy: Callable[[Positions], Copy]
+    origin: OriginReader, grid: Grid, changes: Changes, rows: int, copy: Callable[[Positions], Copy], *, deletes: bool
 ) -> bool:
-    """Raises ValueError if a shard would change any row. Reports whether the origin has rows of its table."""
+    """Raises ValueError if a shard would change any row. Reports whether the origin has rows of its table.
+
+    deletes says that the mirror would delete the rows which the model lacks.
+    """
     table, has_any = changes.table, False
     if not any(map(len, origin.list_ids(table))):
         return False
@@ -73,6 +82,8 @@ def check_same_rows(
     may_delete_all = isinstance(changes, SlotChanges) and not has_any
     if may_delete_all and any(changes.answers_for(ids, rows).any() for ids in origin.list_ids(table)):
         raise _refusal(f"table {table.name!r}")
+    if deletes and not all(are_shared(changes.extra_among(ids)).all() for ids in origin.list_ids(table)):
+        raise _refusal(f"table {table.name!r}")
     return True
 
 
@@ -85,7 +96,7 @@ def check_same_parts(origin: OriginReader, grid: Grid, table: Table, tower: Weig
     theirs, rounded = _decoded(table, held), _rounded(table, grid, ids, tower)
     for name, columns in parts:
         if theirs.shape != tower.shape or not _are_as_near(theirs[:, columns], rounded[:, columns], tower[:, columns]):
-            raise _refusal(f"the parameter {name!r} of table {table.name!r}")
+            raise _refusal(f"the tensor {name!r} of table {table.name!r}")
     return True
 
 

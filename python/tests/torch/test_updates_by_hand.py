@@ -28,6 +28,11 @@ def train_rows(items):
         items.weight.data -= 0.01 * items.weight.grad
 
 
+def solve_for(items):
+    for ids in torch.arange(100).split(2):
+        items.weight[ids] = items(ids) + 0.001
+
+
 def train_bandit(bandit):
     for _ in range(50):
         bandit.rates += 0.01 * (1 - bandit(torch.arange(10)))
@@ -45,3 +50,21 @@ def test_calls_that_only_rescale_rows_and_gather_statistics_do_not(publisher):
     with freshet.torch.attach(publisher, [], {"items": items, "tower": tower}):
         for ids in torch.arange(100).split(2):
             tower(items(ids))
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("norm_type", [1, 2])
+def test_an_evaluation_under_max_norm_does_not_raise_after_updates_in_blocks(publisher, dtype, norm_type):
+    items = nn.Embedding(100, 8, max_norm=0.1, norm_type=norm_type, dtype=dtype)
+    with freshet.torch.attach(publisher, [], {"items": items}) as mirror:
+        with mirror.step():
+            train_rows(items)
+        for ids in torch.arange(100).repeat(3).split(2):
+            items(ids)
+
+
+@pytest.mark.parametrize("max_norm", [0.1, 100])
+def test_rows_that_are_solved_for_under_max_norm_raise_with_no_backward_pass(publisher, max_norm):
+    items = nn.Embedding(100, 8, max_norm=max_norm).requires_grad_(False)
+    with pytest.raises(ValueError, match="keeps changing"), freshet.torch.attach(publisher, [], {"items": items}):
+        solve_for(items)

@@ -1,6 +1,8 @@
 """One of two ranks that restart with and without a checkpoint. test_restarts.py runs it."""
 
+import contextlib
 import sys
+import time
 
 import pytest
 import torch
@@ -64,6 +66,26 @@ def restart(publisher, case, patches):
         freshet.torchrec.attach(publisher, warmed_up, TABLES, extra_rows="delete")
 
 
+def outlive_the_run(publisher, successor):
+    """A job that is replaced while it runs must not make its checkpoints its successor's, on any rank."""
+    case = CASES[0]
+    old, restarted = new_model(case, 1), new_model(case, 2)
+    options = {"extra_rows": "delete", "other_run": "replace"}
+    with contextlib.suppress(ZeroDivisionError), freshet.torchrec.attach(publisher, old, TABLES, **options) as mirror:
+        with mirror.step():
+            output_of(old, case, 0, apart=1).square().mean().backward()
+        mirror.flush()
+        origin, names = publisher._origin(lambda: True), mirror._proofs._runs.values()
+        while not origin.list_receipts([NAMES[1]], names)[NAMES[1]].proven:
+            time.sleep(0.05)
+        train(successor, new_model(case, 3), case, range(2), other_run="replace")
+        restarted.load_state_dict(old.state_dict())
+        raise ZeroDivisionError
+    dist.barrier()
+    with pytest.raises(ValueError, match="restarts without its checkpoint"):
+        freshet.torchrec.attach(publisher, restarted, TABLES, extra_rows="delete")
+
+
 def change_the_plan(publisher):
     """The parts of the earlier plan are other rows, so they do not add up with a part of this one."""
     model = new_model(CASES[0], 1)
@@ -88,6 +110,8 @@ def refuse_pending_decay(publisher):
 def main(rank, folder, *origins):
     dist.init_process_group("gloo", init_method=f"file://{folder}/store", rank=int(rank), world_size=2)
     with freshet.Publisher(origins, f"rank-{rank}") as publisher:
+        with freshet.Publisher(origins, f"successor-{rank}") as successor:
+            outlive_the_run(publisher, successor)
         for case in CASES:
             with pytest.MonkeyPatch.context() as patches:
                 restart(publisher, case, patches)

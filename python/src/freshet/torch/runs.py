@@ -4,39 +4,43 @@ torch.save keeps that attribute, and load_state_dict hands it to each module. It
 and loads with weights_only are as before.
 
 A checkpoint names a run only if its weights are that run's: under a mirror, or as the last mirror has left them.
-Any other is a fork, and gets a name of its own. That joins a run only if the module which drew it is attached.
+Any other is a fork, and gets two names of its own: one for all its saves, and one for the weights of this save.
+Those join a run only if the module which drew them is attached.
 """
 
 import contextlib
 import functools
 import weakref
-from collections.abc import Callable, Iterator, Mapping, Sequence, Set
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from typing import Any
 
 import torch
 from torch import nn
+from torch.nn.modules.batchnorm import _NormBase
+from torch.nn.utils.parametrizations import _SpectralNorm
 
 from freshet.proofs import digest_of_all, draw_name
 from freshet.table import Table
 from freshet.torch.digests import digest_of
+from freshet.torch.writes import writes_to
 
 _KEY = "freshet_runs"
 
 
 @dataclass
 class _Mark:
-    """What is known of one module's own parameters."""
+    """What is known of one module's own weights."""
 
-    #: By parameter, the runs that it descends from.
+    #: By weight, the runs that it descends from.
     names: dict[str, Set[int]] = field(default_factory=dict)
     #: The run of each open mirror, by the function that hears a save, and says whether it may name that run.
     mirrors: dict[Callable[[], bool], int] = field(default_factory=dict)
-    #: The run of the last mirror, and the digests with which that left the parameters.
+    #: The name that the last mirror gave it, and the digests with which that left the weights.
     left: tuple[int, list[int]] | None = None
-    #: Its name as a fork, since it was last loaded.
+    #: Its name as a fork, since it was last loaded or mirrored.
     own_name: int | None = None
-    #: All the names that it has given its state_dicts.
+    #: The first name of each of its state_dicts.
     written: set[int] = field(default_factory=set)
 
 
@@ -51,8 +55,19 @@ def _mark_of(module: nn.Module) -> _Mark:
     return _marks[id(module)]
 
 
-def _parameters_of(module: nn.Module) -> dict[str, nn.Parameter]:
-    return {name: weight for name, weight in module._parameters.items() if weight is not None}
+def weights_of(module: nn.Module) -> dict[str, torch.Tensor]:
+    """Its own parameters, and its buffers that travel, but for the statistics that any call changes."""
+    weights: dict[str, torch.Tensor] = {name: each for name, each in module._parameters.items() if each is not None}
+    for name, buffer in () if isinstance(module, _NormBase | _SpectralNorm) else module._buffers.items():
+        if buffer is not None and buffer.is_floating_point() and name not in module._non_persistent_buffers_set:
+            weights[name] = buffer
+    return weights
+
+
+def _name_of_this_save(module: nn.Module, own_name: int) -> int:
+    """It changes with each write that PyTorch counts, so a save from before training has another."""
+    weights = [each for each in weights_of(module).values() if not nn.parameter.is_lazy(each)]
+    return digest_of_all([own_name, *map(writes_to, weights)]) >> 1
 
 
 class ModuleLineage:
@@ -64,7 +79,7 @@ class ModuleLineage:
         self.table = table
         self._tensors = tensors
         self._first_id = first_id
-        homes = {id(weight): (part, name) for part in module.modules() for name, weight in _parameters_of(part).items()}
+        homes = {id(weight): (part, name) for part in module.modules() for name, weight in weights_of(part).items()}
         # A shard is only a view of its module's weight.
         self._homes = [homes.get(id(tensor), (module, "weight")) for tensor in tensors()]
         self._modules = list({id(part): part for part, _ in self._homes}.values())
@@ -77,8 +92,10 @@ class ModuleLineage:
     def names(self) -> list[Set[int]]:
         return [_mark_of(part).names.get(name, frozenset()) for part, name in self._homes]
 
-    def own_names(self) -> set[int]:
-        return {name for part in self._modules if (name := _mark_of(part).own_name)}
+    def own_names(self, proven: Collection[int]) -> set[int]:
+        own = [(part, name) for part in self._modules if (name := _mark_of(part).own_name)]
+        is_named = not any(names.isdisjoint(proven) for names in self.names())
+        return {name if is_named else _name_of_this_save(part, name) for part, name in own}
 
     @contextlib.contextmanager
     def joined(self, run: int, on_save: Callable[[], bool]) -> Iterator[None]:
@@ -98,14 +115,18 @@ class ModuleLineage:
         for (part, name), names in zip(self._homes, self.names(), strict=True):
             _mark_of(part).names[name] = {*names, run}
         for part, listener in listeners:
-            _mark_of(part).mirrors[listener] = run
+            mark = _mark_of(part)
+            mark.mirrors[listener], mark.own_name, mark.left = run, None, None
         try:
             yield
         finally:
             for part, listener in listeners:
-                mark, digests = _mark_of(part), [self._digests.get(id(each)) for each in _parameters_of(part).values()]
-                del mark.mirrors[listener]
-                mark.left = (run, list(filter(None, digests))) if all(digests) else None
+                del _mark_of(part).mirrors[listener]
+
+    def leave(self, name: int) -> None:
+        for part in self._modules:
+            digests = [self._digests.get(id(each)) for each in weights_of(part).values()]
+            _mark_of(part).left = (name, list(filter(None, digests))) if all(digests) else None
 
 
 def _tell_mirrors(module: nn.Module) -> list[int]:
@@ -116,17 +137,17 @@ def _tell_mirrors(module: nn.Module) -> list[int]:
 
 def _names_with_no_mirror(module: nn.Module) -> list[int]:
     mark = _mark_of(module)
-    if mark.left and mark.left[1] == list(map(digest_of, _parameters_of(module).values())):
+    if mark.left and mark.left[1] == list(map(digest_of, weights_of(module).values())):
         return [mark.left[0]]
     mark.left, mark.own_name = None, mark.own_name or draw_name()
-    return [mark.own_name]
+    return [mark.own_name, _name_of_this_save(module, mark.own_name)]
 
 
 def _note_load(module: nn.Module, given: Mapping[str, object], metadata: Mapping[str, Any]) -> None:
     """A name that the module has written itself proves nothing: any checkpoint can be read into its own state_dict."""
     mark, named = _mark_of(module), metadata.get(_KEY)
-    names = set(mark.mirrors.values()) or set(named if type(named) is list else []) - mark.written
-    for name, weight in _parameters_of(module).items():
+    names = set(mark.mirrors.values() or (named if type(named) is list and mark.written.isdisjoint(named) else []))
+    for name, weight in weights_of(module).items():
         if name in given:  # A trainer may give strict=False, or catch the error for another shape.
             fits = not nn.parameter.is_lazy(weight) and getattr(given[name], "shape", None) == weight.shape
             mark.names[name], mark.own_name = names if fits else frozenset(), None
@@ -142,10 +163,10 @@ def _listen() -> None:
         if torch.compiler.is_compiling():
             return
         names, metadata = _tell_mirrors(module), getattr(destination, "_metadata", {}).get(prefix[:-1])
-        if metadata is not None and _parameters_of(module):
+        if metadata is not None and weights_of(module):
             mark = _mark_of(module)
             metadata[_KEY] = names if mark.mirrors else _names_with_no_mirror(module)
-            mark.written.update(metadata[_KEY])
+            mark.written.update(metadata[_KEY][:1])
 
     @functools.wraps(load)
     def heard_load(
@@ -157,7 +178,7 @@ def _listen() -> None:
         **kwargs: Any,
     ) -> None:
         load(module, state_dict, prefix, local_metadata, *args, **kwargs)
-        if given := {name: state_dict[prefix + name] for name in _parameters_of(module) if prefix + name in state_dict}:
+        if given := {name: state_dict[prefix + name] for name in weights_of(module) if prefix + name in state_dict}:
             _note_load(module, given, local_metadata or {})
 
     @functools.wraps(pickle)

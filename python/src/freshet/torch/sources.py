@@ -27,7 +27,7 @@ from freshet.torch.modes import check_one_mode, is_in_eval
 from freshet.torch.record import Facts, Record, options_of
 from freshet.torch.rounding import check_exact
 from freshet.torch.row_sums import RowSums
-from freshet.torch.runs import ModuleLineage
+from freshet.torch.runs import ModuleLineage, weights_of
 from freshet.torch.unsaved import UnsavedBuffers
 from freshet.torch.writes import address_of, writes_to
 
@@ -319,20 +319,22 @@ class Layers:
         layout.check_format(table)
         self.unsaved = unsaved = UnsavedBuffers(table.name, module, mirrored)
         self.description: Description = LayoutRow(table, layout, lambda: {**trained_with(), **unsaved.record()})
-        self.lineage: Lineage = ModuleLineage(table, module, self._parameters)
+        self.lineage: Lineage = ModuleLineage(table, module, lambda: list(self._with_descent().values()))
 
     def tensors(self) -> list[torch.Tensor]:
         return Layout(self.module, self._mirrored).tensors
 
-    def _parameters(self) -> list[torch.Tensor]:
-        """Its buffers prove nothing, since a mere call can change one."""
-        return [tensor for tensor in self.tensors() if isinstance(tensor, nn.Parameter)]
+    def _with_descent(self) -> dict[str, torch.Tensor]:
+        """The tensors that need a proof, by name."""
+        weights = {id(weight) for part in self.module.modules() for weight in weights_of(part).values()}
+        by_name = Layout(self.module, self._mirrored).by_name()
+        return {name: each for name, each in by_name.items() if isinstance(each, nn.Parameter) or id(each) in weights}
 
     def parts(self) -> list[Part]:
-        parts, end = [], 0
+        parts, end, with_descent = [], 0, self._with_descent()
         for name, tensor in Layout(self.module, self._mirrored).by_name().items():
             start, end = end, end + tensor.numel()
-            if isinstance(tensor, nn.Parameter):
+            if name in with_descent:
                 parts.append(Part(name, slice(start, end)))
         return parts
 

@@ -12,9 +12,7 @@ from typing import Any
 import torch
 from torch import nn
 from torch.nn.modules import module as module_hooks
-from torch.nn.modules.batchnorm import _NormBase
 from torch.nn.utils import parametrize
-from torch.nn.utils.parametrizations import _SpectralNorm
 from torch.optim import SGD, Adagrad, Optimizer, SparseAdam
 from torch.utils.hooks import RemovableHandle, unserializable_hook
 
@@ -28,6 +26,7 @@ from freshet.torch.earlier_options import check_options
 from freshet.torch.edits import Edits, Watched, is_readable, undeclared_edit
 from freshet.torch.holders import Holders, IdleModules
 from freshet.torch.record import pack_all
+from freshet.torch.runs import weights_of
 from freshet.torch.sources import (
     EmbeddingRows,
     Layers,
@@ -39,7 +38,7 @@ from freshet.torch.sources import (
 )
 from freshet.torch.streams import Streams
 from freshet.torch.unsaved import leave_out
-from freshet.torch.watchdog import Watchdog
+from freshet.torch.watchdog import Rescaled, Watchdog
 from freshet.torch.writes import is_plain
 
 #: For how many seconds weights must have stood as a step left them, before an evaluation shows that the update is over.
@@ -531,16 +530,17 @@ class OptimizerMirror(Mirror):
                 (weights if _is_trained(tensor) else buffers).append(Watched(tower.table.name, tensor))
         return weights, buffers
 
-    def _trained_weights(self) -> dict[str, list[torch.Tensor]]:
-        """Not those that a forward pass may change, with no update: buffers, and an embedding's under max_norm.
-
-        With no optimizer nothing else would show their updates. Then the trainer's own buffers count, and after a
-        backward pass so do those embeddings.
-        """
-        is_by_hand = self._has_no_optimizer and self._backward_pass >= 0
-        weights = {each.table.name: each.tensors() for each in self._rows if each.module.max_norm is None or is_by_hand}
+    def _trained_weights(self) -> dict[str, list[torch.Tensor] | Rescaled]:
+        """A forward pass may change buffers, with no update. They count only if there is no optimizer to show one."""
+        weights: dict[str, list[torch.Tensor] | Rescaled] = {}
+        for source in self._rows:
+            module, name = source.module, source.table.name
+            if module.max_norm is None or parametrize.is_parametrized(module):  # That has only a copy rescaled.
+                weights[name] = source.tensors()
+            else:
+                weights[name] = Rescaled(module.weight, module.max_norm, module.norm_type)
         for tower in self._layers:
-            own = _own_buffers(tower.module) if self._has_no_optimizer else set()
+            own = _ids_of_weights(tower.module) if self._has_no_optimizer else set()
             weights[tower.table.name] = [each for each in tower.tensors() if _is_trained(each) or id(each) in own]
         return weights
 
@@ -565,10 +565,8 @@ def _is_trained(tensor: torch.Tensor) -> bool:
     return isinstance(tensor, nn.Parameter) or tensor.requires_grad
 
 
-def _own_buffers(module: nn.Module) -> set[int]:
-    """The ids of all but those in which PyTorch's normalisations keep their statistics."""
-    parts = [part for part in module.modules() if not isinstance(part, _NormBase | _SpectralNorm)]
-    return {id(buffer) for part in parts for buffer in part.buffers(recurse=False)}
+def _ids_of_weights(module: nn.Module) -> set[int]:
+    return {id(weight) for part in module.modules() for weight in weights_of(part).values()}
 
 
 def _renorms(module: nn.Module) -> bool:

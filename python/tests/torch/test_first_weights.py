@@ -1,0 +1,110 @@
+"""Weights that may be untrained must not replace the live model, by whatever name or likeness they come."""
+
+import copy
+
+import pytest
+import torch
+from torch import nn
+
+import freshet.torch
+from freshet import Publisher
+from freshet.local import Cluster
+
+REFUSAL = "restarts without its checkpoint"
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    tables = [{"name": "items", "format": "fp32", "dimension": 8}]
+    with Cluster(tables + [{"name": name, "format": "fp32", "dense": True} for name in ("alone", "beside")]) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def publisher(cluster):
+    with Publisher(cluster.origin_addresses, "trainer") as publisher:
+        yield publisher
+
+
+def save(module):
+    return copy.deepcopy(module.state_dict())
+
+
+def loaded(checkpoint):
+    items = nn.Embedding(len(checkpoint["weight"]), 8)
+    items.load_state_dict(checkpoint)
+    return items
+
+
+@torch.no_grad()
+def train(module):
+    for tensor in [*module.buffers()] or module.parameters():
+        tensor += 1
+
+
+def run(publisher, module, table="items", *, trains=True, **options):
+    with freshet.torch.attach(publisher, [], {table: module}, extra_rows="delete", **options):
+        if trains:
+            train(module)
+    return save(module)
+
+
+def expect_refusal(publisher, module, table="items"):
+    with pytest.raises(ValueError, match=REFUSAL):
+        run(publisher, module, table)
+
+
+@pytest.mark.parametrize("when", ["before", "after", "under the next mirror"])
+def test_first_weights_that_were_published_unchanged_are_refused_once_the_run_has_gone_on(publisher, when):
+    items = nn.Embedding(50, 8)
+    checkpoints = {"before": save(items), "after": run(publisher, items, trains=False, other_run="replace")}
+    with freshet.torch.attach(publisher, [], {"items": items}):
+        checkpoints["under the next mirror"] = save(items)
+        train(items)
+    expect_refusal(publisher, loaded(checkpoints[when]))
+    expect_refusal(publisher, loaded(dict(checkpoints[when])))
+
+
+@pytest.mark.parametrize("trains_under_a_mirror", [False, True])
+def test_a_save_from_before_training_joins_no_run_with_the_later_ones(publisher, trains_under_a_mirror):
+    items = nn.Embedding(50, 8)
+    untrained = save(items)
+    train(items)
+    run(publisher, items, trains=trains_under_a_mirror, other_run="replace")
+    run(publisher, items)
+    expect_refusal(publisher, loaded(untrained))
+
+
+def test_the_next_job_may_train_the_first_weights_before_it_attaches(publisher):
+    items = loaded(run(publisher, nn.Embedding(50, 8), trains=False, other_run="replace"))
+    train(items)
+    run(publisher, items)
+
+
+def test_weights_that_had_a_proof_may_be_saved_in_any_format_before_their_first_step(publisher):
+    items = loaded(run(publisher, nn.Embedding(50, 8), other_run="replace"))
+    items.weight = nn.Parameter(torch.cat([items.weight.data, torch.ones(10, 8)]))
+    with freshet.torch.attach(publisher, [], {"items": items}):
+        unnamed = dict(save(items))
+        train(items)
+    run(publisher, loaded(unnamed))
+
+
+def test_a_vocabulary_of_only_the_padding_row_deletes_nothing(publisher):
+    run(publisher, nn.Embedding(50, 8, padding_idx=0), trains=False, other_run="replace")
+    expect_refusal(publisher, nn.Embedding(1, 8, padding_idx=0))
+
+
+@pytest.mark.parametrize("table", ["alone", "beside"])
+def test_a_buffer_needs_a_proof_though_no_parameter_differs(publisher, table):
+    def bandit(checkpoint=None):
+        torch.manual_seed(0)
+        module = nn.Module() if table == "alone" else nn.Linear(2, 2)
+        module.register_buffer("rates", torch.zeros(10))
+        module.load_state_dict(checkpoint or {}, strict=bool(checkpoint))
+        return module
+
+    checkpoint = run(publisher, bandit(), table)
+    expect_refusal(publisher, bandit(), table)
+    for own in checkpoint, dict(checkpoint), checkpoint:
+        run(publisher, bandit(own), table)
