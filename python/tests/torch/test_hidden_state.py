@@ -116,10 +116,16 @@ def test_load_dense_leaves_alone_a_module_that_cannot_hold_the_weights(reader, m
 def test_a_mirror_refuses_a_table_that_has_another_layout_of_its_size(publisher, mirror_once):
     """A host could have the new weights and the old description, or the other way round."""
     mirror_once("apart", nn.Linear(8, 4, bias=False))
-    mirror = freshet.torch.attach(publisher, [], {"apart": nn.Linear(4, 8, bias=False)})
+    origin, table = publisher._origin(lambda: True), publisher.table("apart")
+
+    def rows():
+        return {ids[0]: origin.read(table, ids) for page in origin.list_ids(table) for ids in page.reshape(-1, 1)}
+
+    before = rows()
+    assert 0 in before
     with pytest.raises(ValueError, match="give this module a new table"):
-        mirror.close()
-    assert mirror.published == 0
+        freshet.torch.attach(publisher, [], {"apart": nn.Linear(4, 8, bias=False)})
+    assert rows() == before
     mirror_once("apart", nn.Linear(8, 4, bias=False))
     mirror_once("apart", nn.Linear(4, 8))
 
