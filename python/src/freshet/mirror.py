@@ -376,7 +376,8 @@ class Mirror:
             if copied:
                 sender.wait((lambda: sender.surveyed) if self._options.initial else compared, self._until_stalled())
             if self._is_sharded:  # Another rank's first checkpoint must not be recorded for the run before.
-                sender.wait(lambda: sender.has_begun, self._until_stalled())
+                replaces = self._options.other_run == "replace"
+                sender.wait(lambda: sender.has_begun, (lambda: math.inf) if replaces else self._until_stalled())
         except BaseException as error:
             # A failure to publish is raised by the next step or flush, however soon it comes.
             if error is not sender.failure or not sender.surveyed:

@@ -108,3 +108,12 @@ def test_a_buffer_needs_a_proof_though_no_parameter_differs(publisher, table):
     expect_refusal(publisher, bandit(), table)
     for own in checkpoint, dict(checkpoint), checkpoint:
         run(publisher, bandit(own), table)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="PyTorch counts no write through .data")
+def test_a_save_from_before_uncounted_training_joins_no_run(publisher):
+    items = nn.Embedding(50, 8)
+    untrained = save(items)
+    items.weight.data += 1
+    run(publisher, items, trains=False, other_run="replace")
+    expect_refusal(publisher, loaded(untrained))

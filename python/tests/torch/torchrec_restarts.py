@@ -75,6 +75,7 @@ def outlive_the_run(publisher, successor):
         with mirror.step():
             output_of(old, case, 0, apart=1).square().mean().backward()
         mirror.flush()
+        old.state_dict()
         origin, names = publisher._origin(lambda: True), mirror._proofs._runs.values()
         while not origin.list_receipts([NAMES[1]], names)[NAMES[1]].proven:
             time.sleep(0.05)
