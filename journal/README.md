@@ -288,6 +288,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A check of the arguments about freezes, imports and checkpoints, and of the tests beside them](a-check-of-the-last-arguments.md)
 - [Tries at breaking the C library, the names of runs and the rule for numbers](tries-against-the-clients-again.md)
 - [Tries against a copy's lifetime, `fixed`, extra tables and the thin C library](tries-against-lifetimes-and-the-loader.md)
+- [Tries against proofs of descent](tries-against-proofs-of-descent.md)
 - [Tries against imports, exports, releases and overrides](tries-against-imports-and-releases.md)
 - [The region's simulations on many seeds](many-seeds.md)
 - [A stranger follows the manual, and upgrades a cluster](a-stranger-follows-the-manual.md)

@@ -6,7 +6,7 @@ Models that tested the adapters then made it err both ways. Five restarts replac
 **The rule.** Resemblance is no proof. A table's rows may change only if one of these holds, or with `other_run="replace"`.
 
 1. The weights have the digest of a checkpoint that the table's run has saved.
-2. Each parameter has the run's name: a mirror of that run has had it, or it was loaded from a `state_dict` whose `_metadata` names the run.
+2. Each parameter, and each of a tower's [own buffers](bugs/1590-restart-resets-a-towers-buffers.md), has the run's name: a mirror of that run has had it, or it was loaded from a `state_dict` whose `_metadata` names the run.
 3. Nothing changes. Every row is compared.
 
 ## How it works
@@ -47,5 +47,5 @@ The other had FSDP ignore the mirrored modules, and never averaged their gradien
 - `attach` waits for the origin's answer, where it used to go on after 5 s. Without a name or a digest, as after an import, it reads the origin's rows once more.
 - These sound restarts need `other_run="replace"` once: from a checkpoint of an earlier Freshet; from the weights with which the run began, if it has saved none since; from a fork; in a new cluster. So does one from a format without names, if it is loaded into other shards, was rounded or edited, or its digest was lost in an outage or a restore.
 - The tables share 32,768 digests, and each keeps at least 256. A loop that takes a `state_dict` at each step pushes older checkpoints out.
-- A model whose mirror has closed with no change looks like one that was trained beforehand. So its named checkpoint is accepted, even if it is untrained.
+- A model that was trained before its first mirror looks like an untrained one. So its checkpoint is [refused too](bugs/1592-file-of-first-weights-replaces-the-model.md), once the run has gone on.
 - The catalog has a new field, and group 0's entry for trainers too. The older records are still replayed, so that members agree on their digests, but nothing consults them.

@@ -623,6 +623,12 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1572: [One rank made up for another that had left its rows out](1572-one-rank-makes-up-for-another.md)
 - 1573: [A forced rollback into a first load left a part of the table whole](1573-rollback-into-a-first-load.md)
 - 1574: [A fork from before the upgrade passed for an ancestor](1574-fork-from-before-the-upgrade.md) (fixed in part)
+- 1590: [A restart without a checkpoint reset a tower that learns in buffers](1590-restart-resets-a-towers-buffers.md)
+- 1591: [A restart with an empty vocabulary deleted the live model](1591-empty-vocabulary-deletes-the-model.md)
+- 1592: [A file of untrained weights replaced the live model](1592-file-of-first-weights-replaces-the-model.md) (fixed in part)
+- 1593: [A sharded job that was replaced made its checkpoints its successor's](1593-replaced-job-vouches-for-itself.md)
+- 1594: [Under `max_norm` an evaluation stopped the mirror, and solved rows stayed unpublished](1594-watchdog-and-max-norm.md)
+- 1595: [A checkpoint that was saved before a mirror's first step was refused](1595-checkpoint-before-the-first-step.md)
 - 1610: [A load lands over a later batch whose answer was lost](1610-load-lands-over-a-batch-in-doubt.md) (open)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
