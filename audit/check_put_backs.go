@@ -55,6 +55,11 @@ func (v *findings) mayStillHave(row int32, value, version uint64) bool {
 	return true
 }
 
+// mayHaveBeenPutBack says whether a receipt may be of a write that lost its row to a value, which the row then kept.
+func (v *findings) mayHaveBeenPutBack(receipt Seen, value uint64) bool {
+	return v.mayBeBeaten(fact{Seen: receipt}, value) && v.mayStillHave(receipt.Row, value, receipt.Version)
+}
+
 // loserBefore returns the write, if any, whose put-back an answer can be. It prefers one that was acknowledged at the version before.
 func (v *findings) loserBefore(a Answer, s Seen) (loser *write) {
 	i, isTaken := v.find(s.Row, s.Version-1)

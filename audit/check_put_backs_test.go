@@ -41,3 +41,33 @@ func TestAValueMayComeBackOnlyJustAfterAWriteThatOverlappedItsOwn(t *testing.T) 
 		}
 	}
 }
+
+func TestARescueMayLackAReceiptsValueOnlyIfThatWriteMayHaveLostItsRow(t *testing.T) {
+	const won, lost, third = 3, 5, 7
+	write := func(writer string, from, to moment, hash, version uint64) *Batch {
+		return &Batch{Writer: writer, Rows: []int32{0}, Hashes: []uint64{hash}, Versions: []uint64{version}, Sent: from * second, Done: to * second}
+	}
+	winner, loser, receipt := write("near", 11, 12, won, 10), write("far", 10, 14, lost, 20), Seen{0, 20, lost}
+	for _, c := range []struct {
+		name    string
+		batches []*Batch
+		answers []Seen
+		allowed bool
+	}{
+		{"it was seen to be put back", []*Batch{winner, loser}, []Seen{{0, 21, won}}, true},
+		{"nobody read the row", []*Batch{winner, loser}, nil, true},
+		{"the receipt's value was served", []*Batch{winner, loser}, []Seen{receipt}, false},
+		{"the writes did not overlap", []*Batch{winner, write("far", 13, 14, lost, 20)}, nil, false},
+		{"both are of one writer", []*Batch{winner, write("near", 10, 14, lost, 20)}, nil, false},
+		{"a later write came between", []*Batch{winner, write("near", 13, 13, third, 15), loser}, nil, false},
+	} {
+		r := &Record{Tables: []Table{{Name: "exact"}}, Rows: []Row{{}}, Hosts: []Host{{}}, Batches: c.batches}
+		for _, s := range c.answers {
+			answer(r, origin, 20*second, s)
+		}
+		r.Rescues = []Rescue{{At: 30 * second, Kept: []Seen{receipt}, After: []Seen{{0, 99, won}}}}
+		if v := check(r); (v.counts["rescued"] == 0) != c.allowed {
+			t.Errorf("%s: allowed should be %v: %q", c.name, c.allowed, v.breaches)
+		}
+	}
+}

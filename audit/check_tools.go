@@ -48,7 +48,7 @@ func (v *findings) checkRescues() {
 			later := func(w write) bool {
 				return w.hash == after.Hash && (w.version > kept.Version || w.Done > rescue.At || !w.acked && w.Done >= v.sentAt(kept)-time.Second)
 			}
-			if after.Hash != kept.Hash && !slices.ContainsFunc(v.writes[kept.Row], later) {
+			if after.Hash != kept.Hash && !slices.ContainsFunc(v.writes[kept.Row], later) && !v.mayHaveBeenPutBack(kept, after.Hash) {
 				v.breach(checker, "%s had %v for %s at %s, but afterwards the origin had %v, which is no later write",
 					rescue.Holder, kept, v.name(kept.Row), seconds(rescue.At), after)
 			}

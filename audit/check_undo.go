@@ -56,7 +56,7 @@ func (v *findings) mayHaveHeld(s Seen, last fact, at moment) bool {
 	if i, found := v.find(s.Row, s.Version); found && v.facts[s.Row][i].Hash != s.Hash {
 		return false
 	}
-	if s.Hash == last.Hash || v.mayBeBeaten(last, s.Hash) && v.mayStillHave(s.Row, s.Hash, last.Version) {
+	if s.Hash == last.Hash || v.mayHaveBeenPutBack(last.Seen, s.Hash) {
 		return true
 	}
 	if s.Hash == 0 && v.ttl(s.Row) > 0 && v.untrainedFor(last, at) >= v.ttl(s.Row) {
