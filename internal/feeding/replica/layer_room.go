@@ -30,7 +30,7 @@ func (c *Copy) ReserveLayer(context feed.Context, message *wire.Message) feed.Co
 	if message.GetPiece() != nil { // a sibling's part of a layer is not worth waiting for
 		claimant = c
 	}
-	return context.WithLayerMemory(c.Node.room.Allocate(claimant, size))
+	return context.WithLayerMemory(c.Node.room.Allocate(claimant, c.Options.Target, size))
 }
 
 // LayerBytesUnderWay returns the memory into which sessions are receiving layers. It takes the lock.

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -20,7 +21,7 @@ func (*layerRoom) Take(int64)       {}
 func (*layerRoom) Short() bool      { return false }
 func (r *layerRoom) Waits(any) bool { return r.full && r.refusals > 0 }
 
-func (r *layerRoom) Allocate(_ any, bytes int) []byte {
+func (r *layerRoom) Allocate(_ any, _ time.Duration, bytes int) []byte {
 	if r.full {
 		r.refusals++
 		return nil

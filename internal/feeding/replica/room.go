@@ -24,7 +24,8 @@ type Room interface {
 	// Short reports whether they may grow no further.
 	Short() bool
 	// Allocate returns a buffer, or nil if there is no room for it now. A claimant that is not nil then Waits until there is.
-	Allocate(claimant any, bytes int) []byte
+	// target is its staleness target.
+	Allocate(claimant any, target time.Duration, bytes int) []byte
 	Waits(claimant any) bool
 }
 

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
@@ -12,7 +13,7 @@ import (
 // anyLayerFits is the part of a Room that tests of rows do not use.
 type anyLayerFits struct{}
 
-func (anyLayerFits) Allocate(_ any, bytes int) []byte { return make([]byte, bytes) }
+func (anyLayerFits) Allocate(_ any, _ time.Duration, bytes int) []byte { return make([]byte, bytes) }
 func (anyLayerFits) Waits(any) bool                   { return false }
 
 type fixedRoom struct {

@@ -1,6 +1,7 @@
 package headroom
 
 import (
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -11,6 +12,8 @@ import (
 // A claim that does not fit is refused and never blocks, since its owner may hold memory that others are waiting for.
 // It keeps a place in a line, and later claims leave room for it if it would fit once the transfers under way have ended.
 // Otherwise small ones that overlap would keep a large one out for ever. One that cannot fit even then holds up nobody.
+//
+// A transfer may take much of its model's staleness target. So nobody is held up for one whose target is longer than their own.
 
 const (
 	// A claim of up to dipShare of the margin may use that part of it, so that a node whose rows are at their limit still takes small layers.
@@ -27,37 +30,60 @@ const (
 type claim struct {
 	claimant any
 	bytes    int64
+	target   time.Duration
 	// since is when it was first refused, and lapses when it leaves the line.
 	since, lapses time.Duration
 	// hasTurn says that it fitted at the last measurement.
 	hasTurn bool
 	// isNext says that it did not, but will when the transfers under way have ended.
 	isNext bool
+	// awaits is then the longest target among those that it needs to end.
+	awaits time.Duration
+}
+
+// holdsUp reports whether a claim that does not fit keeps out a later one with some target.
+func (c *claim) holdsUp(target time.Duration) bool {
+	return c.hasTurn && c.target <= target || c.isNext && c.awaits <= target
+}
+
+// Transfers has the granted bytes that are being filled, and will free as many once they are, by their staleness targets.
+type Transfers map[time.Duration]int64
+
+// awaitedBy returns the shortest target such that some bytes fit once the transfers up to it have ended.
+func (t Transfers) awaitedBy(bytes int64, left space) (target time.Duration, fits bool) {
+	var freed int64
+	for _, target := range slices.Sorted(maps.Keys(t)) {
+		if freed += t[target]; left.plus(freed).take(bytes) {
+			return target, true
+		}
+	}
+	return 0, false
 }
 
 // line is the claims that wait, oldest first.
 type line struct {
 	sync.Mutex
-	claims []*claim
+	claims   []*claim
+	underWay Transfers
 }
 
 // Reserve sets some bytes aside, if they fit. The caller must make them resident, and then call settle.
 // It may collect garbage first, so the caller should hold no lock that lookups need.
 //
 // A claimant is any comparable value, and has one claim at a time. If it is nil, it gives way to all that wait, and a refusal is not remembered.
-func (r *Room) Reserve(claimant any, bytes int64) (settle func(), granted bool) {
+func (r *Room) Reserve(claimant any, target time.Duration, bytes int64) (settle func(), granted bool) {
 	r.reserving.Lock()
 	defer r.reserving.Unlock()
 	contended := r.line.isInUse()
 	if contended && claimant == nil {
 		return nil, false
 	}
-	granted = !contended && r.step.Add(-bytes) >= 0 || r.fits(claimant, bytes)
+	granted = !contended && r.step.Add(-bytes) >= 0 || r.fits(claimant, target, bytes)
 	if !granted && r.collector != nil {
 		r.collector.reclaim()
-		granted = r.fits(claimant, bytes)
+		granted = r.fits(claimant, target, bytes)
 	}
-	r.line.note(r.now(), claimant, bytes, granted)
+	r.line.note(r.now(), claimant, target, bytes, granted)
 	if !granted {
 		return nil, false
 	}
@@ -66,8 +92,8 @@ func (r *Room) Reserve(claimant any, bytes int64) (settle func(), granted bool) 
 }
 
 // Allocate is Reserve for one buffer. It returns nil if that does not fit.
-func (r *Room) Allocate(claimant any, bytes int) []byte {
-	settle, granted := r.Reserve(claimant, int64(bytes))
+func (r *Room) Allocate(claimant any, target time.Duration, bytes int) []byte {
+	settle, granted := r.Reserve(claimant, target, int64(bytes))
 	if !granted {
 		return nil
 	}
@@ -81,7 +107,7 @@ func (r *Room) Allocate(claimant any, bytes int) []byte {
 }
 
 // fits measures anew, and leaves room for the claims that are ahead in line.
-func (r *Room) fits(claimant any, bytes int64) bool {
+func (r *Room) fits(claimant any, target time.Duration, bytes int64) bool {
 	left := r.measure(0)
 	r.step.Add(-bytes)
 	r.line.Lock()
@@ -90,7 +116,10 @@ func (r *Room) fits(claimant any, bytes int64) bool {
 		if ahead.claimant == claimant {
 			break
 		}
-		if !left.take(ahead.bytes) && (ahead.isNext || ahead.hasTurn) {
+		if ahead.isNext && !ahead.holdsUp(target) {
+			continue // no room is kept for it while it waits for slower transfers
+		}
+		if !left.take(ahead.bytes) && ahead.holdsUp(target) {
 			return false
 		}
 	}
@@ -128,7 +157,7 @@ func (l *line) isInUse() bool {
 }
 
 // note follows the answer to a claim.
-func (l *line) note(now time.Duration, claimant any, bytes int64, granted bool) {
+func (l *line) note(now time.Duration, claimant any, target time.Duration, bytes int64, granted bool) {
 	l.Lock()
 	defer l.Unlock()
 	place := slices.IndexFunc(l.claims, func(c *claim) bool { return c.claimant == claimant })
@@ -139,30 +168,45 @@ func (l *line) note(now time.Duration, claimant any, bytes int64, granted bool) 
 		c := l.claims[place]
 		c.bytes, c.lapses, c.hasTurn = bytes, now+placeLasts, false
 	case !granted && claimant != nil:
-		l.claims = append(l.claims, &claim{claimant: claimant, bytes: bytes, since: now, lapses: now + placeLasts})
+		l.claims = append(l.claims, &claim{claimant: claimant, bytes: bytes, target: target, since: now, lapses: now + placeLasts})
 	}
 }
 
-// deal gives a turn to each claim that fits, up to one that is next, and reports whether any is left without one.
-func (l *line) deal(now time.Duration, left space, underWay int64) (anyWaits bool) {
+// deal gives a turn to each claim that fits, unless one that is next holds it up, and reports whether any is left without one.
+func (l *line) deal(now time.Duration, left space) (anyWaits bool) {
 	l.Lock()
 	defer l.Unlock()
 	l.claims = slices.DeleteFunc(l.claims, func(c *claim) bool { return c.lapses <= now })
-	behindNext := false
+	underWay := Transfers{}
+	maps.Copy(underWay, l.underWay)
+	var next []*claim
 	for _, c := range l.claims {
-		if c.hasTurn = !behindNext && left.take(c.bytes); c.hasTurn {
+		isHeldUp := slices.ContainsFunc(next, func(ahead *claim) bool { return ahead.holdsUp(c.target) })
+		if c.hasTurn, c.isNext = !isHeldUp && left.take(c.bytes), false; c.hasTurn {
 			c.lapses = min(c.lapses, now+turnLasts)
-			underWay += c.bytes
+			underWay[c.target] += c.bytes
+		} else if c.awaits, c.isNext = underWay.awaitedBy(c.bytes, left); c.isNext {
+			if isHeldUp { // it then waits for what the one ahead of it does
+				c.awaits = max(c.awaits, c.target)
+			}
+			next = append(next, c)
 		}
-		c.isNext = !c.hasTurn && left.plus(underWay).take(c.bytes)
-		behindNext = behindNext || c.isNext
 		anyWaits = anyWaits || !c.hasTurn
 	}
 	return anyWaits
 }
 
-// SetUnderWay says how many of the granted bytes are being filled, and will free as many once they are. Call it before Measure.
-func (r *Room) SetUnderWay(bytes int64) { r.underWay.Store(bytes) }
+// SetUnderWay keeps the transfers that are under way. Call it before Measure.
+func (r *Room) SetUnderWay(transfers Transfers) {
+	var total int64
+	for _, bytes := range transfers {
+		total += bytes
+	}
+	r.underWay.Store(total)
+	r.line.Lock()
+	defer r.line.Unlock()
+	r.line.underWay = transfers
+}
 
 // Waits reports whether a claimant was refused, and would be again.
 func (r *Room) Waits(claimant any) bool {

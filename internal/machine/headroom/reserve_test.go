@@ -12,6 +12,8 @@ type testedRoom struct {
 	Room
 	free float64
 	now  time.Duration
+	// target is that of the next claims.
+	target time.Duration
 }
 
 func roomWith(free float64) *testedRoom {
@@ -23,7 +25,7 @@ func roomWith(free float64) *testedRoom {
 
 // take reserves some megabytes, and makes them resident.
 func (r *testedRoom) take(claimant any, size int64) bool {
-	settle, granted := r.Reserve(claimant, size*megabyte)
+	settle, granted := r.Reserve(claimant, r.target, size*megabyte)
 	if granted {
 		r.free -= float64(size * megabyte)
 		settle()
@@ -34,7 +36,7 @@ func (r *testedRoom) take(claimant any, size int64) bool {
 func TestWhatIsReservedCountsBeforeItIsResident(t *testing.T) {
 	r, granted := roomWith(300), 0
 	for claimant := range 10 {
-		if _, ok := r.Reserve(claimant, 50*megabyte); ok {
+		if _, ok := r.Reserve(claimant, r.target, 50*megabyte); ok {
 			granted++
 		}
 	}
@@ -95,14 +97,14 @@ func TestSmallClaimsThatOverlapDoNotKeepALargeOneOut(t *testing.T) {
 		}
 		underWay--
 		r.free += 20 * megabyte
-		r.SetUnderWay(underWay * 20 * megabyte)
+		r.SetUnderWay(Transfers{0: underWay * 20 * megabyte})
 		if r.Measure(); r.take(ended%2, 20) {
 			underWay++
 		}
 		if r.take(nil, 1) {
 			t.Fatal("a claim that is not worth waiting for has passed the line")
 		}
-		r.SetUnderWay(underWay * 20 * megabyte)
+		r.SetUnderWay(Transfers{0: underWay * 20 * megabyte})
 		r.Measure()
 	}
 	if !r.take("large", 40) {
@@ -115,7 +117,7 @@ func TestAClaimThatWillNotFitAfterTheTransfersUnderWayHoldsUpNobody(t *testing.T
 	if !r.take(0, 20) || r.take("large", 60) {
 		t.Fatal("there should be room for just the small claim")
 	}
-	r.SetUnderWay(20 * megabyte)
+	r.SetUnderWay(Transfers{0: 20 * megabyte})
 	if r.Measure(); !r.take(1, 20) {
 		t.Error("room is kept for a claim that can never fit")
 	}
@@ -125,7 +127,7 @@ func TestLayersThatAreUnderWayDoNotStopRows(t *testing.T) {
 	const garbage = 12
 	r := roomWith(150)
 	for underWay := int64(10); r.take(underWay, 10); underWay += 10 {
-		r.SetUnderWay(underWay * megabyte)
+		r.SetUnderWay(Transfers{0: underWay * megabyte})
 		r.Measure()
 	}
 	r.free -= garbage * megabyte
@@ -135,5 +137,37 @@ func TestLayersThatAreUnderWayDoNotStopRows(t *testing.T) {
 	r.free = 31 * megabyte
 	if r.Measure(); !r.Short() {
 		t.Error("rows may take more than half of the margin")
+	}
+}
+
+// slowAndFast returns a room in which two large claims and a small one wait for a transfer of their slow model. The next claims are of a fast one.
+func slowAndFast(t *testing.T) (r *testedRoom, fast time.Duration) {
+	const slow = 10 * time.Minute
+	r, fast = roomWith(115), time.Minute
+	r.target = slow
+	if !r.take("first", 40) || r.take("second", 40) || r.take("third", 40) {
+		t.Fatal("there should be room for just one large claim")
+	}
+	r.SetUnderWay(Transfers{slow: 40 * megabyte, fast: 0})
+	if r.Measure(); r.take("small", 10) {
+		t.Fatal("a small claim of the slow model has passed the line")
+	}
+	r.Measure()
+	r.target = fast
+	return r, fast
+}
+
+func TestAClaimIsNotHeldUpForATransferWithALongerTarget(t *testing.T) {
+	if r, _ := slowAndFast(t); !r.take("fast", 5) {
+		t.Error("the fast model waits for the slow one's transfer, though it has room")
+	}
+}
+
+func TestAFastModelsClaimsDoNotKeepASlowOnesOut(t *testing.T) {
+	r, fast := slowAndFast(t)
+	r.free += (40 - 20) * megabyte // the slow transfer has ended, and fast ones have begun
+	r.SetUnderWay(Transfers{fast: 20 * megabyte})
+	if r.Measure(); r.take("fast", 5) {
+		t.Error("a claim has passed one that waits only for fast transfers")
 	}
 }

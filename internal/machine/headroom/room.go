@@ -74,11 +74,11 @@ func (r *Room) Take(bytes int64) {
 // One goroutine must call it now and then, or no shortage ends, and no claim gets its turn.
 func (r *Room) Measure() (bytes float64) {
 	left := r.measure(readingLasts)
-	if anyWaits := r.line.deal(r.now(), left, r.underWay.Load()); r.collector != nil {
+	if anyWaits := r.line.deal(r.now(), left); r.collector != nil {
 		if anyWaits {
 			r.collector.reclaim()
 			left = r.measure(0)
-			r.line.deal(r.now(), left, r.underWay.Load())
+			r.line.deal(r.now(), left)
 		}
 		r.collector.confine(left.beyondMargin)
 	}

@@ -115,11 +115,12 @@ func (n *Node) watchMemory(ctx context.Context) {
 		if n.Ready() != nil {
 			trend = growth{} // a fill is no sign of growth
 		}
-		var rows, underWay int64
+		var rows int64
+		underWay := headroom.Transfers{}
 		for each := range n.Replica.Copies {
 			_, held := each.Unsaved()
 			rows += held
-			underWay += each.LayerBytesUnderWay()
+			underWay[each.Options.Target] += each.LayerBytesUnderWay()
 		}
 		n.memory.room.SetUnderWay(underWay)
 		next := trend.forecast(now, float64(rows), n.memory.room.Measure())
@@ -155,7 +156,7 @@ func (c roomyCopy) Load(now time.Duration, from io.Reader) error {
 // Allocate waits likewise, and then for the room of one batch of a log.
 func (c roomyCopy) Allocate(bytes int) ([]byte, error) {
 	for awaitRoom(c.ctx, c.room) == nil {
-		if batch := c.room.Allocate(c.Copy, bytes); batch != nil {
+		if batch := c.room.Allocate(c.Copy, c.Options.Target, bytes); batch != nil {
 			return batch, nil
 		}
 		if !clock.Sleep(c.ctx, retryBatchEvery) {
