@@ -3,6 +3,8 @@ package headroom
 import (
 	"testing"
 	"time"
+
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 const megabyte = 1_000_000
@@ -169,5 +171,20 @@ func TestAFastModelsClaimsDoNotKeepASlowOnesOut(t *testing.T) {
 	r.SetUnderWay(Transfers{fast: 20 * megabyte})
 	if r.Measure(); r.take("fast", 5) {
 		t.Error("a claim has passed one that waits only for fast transfers")
+	}
+}
+
+func TestASlowModelsTransferLeavesRoomForAFastOnesLayer(t *testing.T) {
+	if knownbug.StillFails(t, "the fast model has no room") {
+		return
+	}
+	r := roomWith(105) // which has room for 40 MB, and no more
+	if r.target = 10 * time.Minute; !r.take("slow", 40) {
+		t.Fatal("the largest layer should fit")
+	}
+	r.SetUnderWay(Transfers{r.target: 40 * megabyte})
+	r.Measure()
+	if r.target = time.Minute; !r.take("fast", 4) {
+		t.Error("the fast model has no room until the slow one's layer has arrived")
 	}
 }
