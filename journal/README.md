@@ -290,6 +290,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against a copy's lifetime, `fixed`, extra tables and the thin C library](tries-against-lifetimes-and-the-loader.md)
 - [Tries against proofs of descent](tries-against-proofs-of-descent.md)
 - [Tries against imports, exports, releases and overrides](tries-against-imports-and-releases.md)
+- [Tries against the line for memory, slower pings and the tags of a silence](tries-against-reservations-pings-and-tags.md)
 - [The region's simulations on many seeds](many-seeds.md)
 - [A stranger follows the manual, and upgrades a cluster](a-stranger-follows-the-manual.md)
 

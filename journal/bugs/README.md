@@ -629,6 +629,9 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1593: [A sharded job that was replaced made its checkpoints its successor's](1593-replaced-job-vouches-for-itself.md)
 - 1594: [Under `max_norm` an evaluation stopped the mirror, and solved rows stayed unpublished](1594-watchdog-and-max-norm.md)
 - 1595: [A checkpoint that was saved before a mirror's first step was refused](1595-checkpoint-before-the-first-step.md)
+- 1600: [One model's large layers kept another's tiny one out until it was refused](1600-a-slow-model-holds-up-a-fast-ones-layer.md)
+- 1601: [The audit took two put-backs for rows that a rescue had lost](1601-the-audit-took-a-put-back-for-a-loss.md)
+- 1602: [A slow model's layer takes the room that a fast model's needs](1602-a-slow-transfer-takes-a-fast-models-room.md)
 - 1610: [A load lands over a later batch whose answer was lost](1610-load-lands-over-a-batch-in-doubt.md) (open)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
