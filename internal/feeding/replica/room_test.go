@@ -14,7 +14,7 @@ import (
 type anyLayerFits struct{}
 
 func (anyLayerFits) Allocate(_ any, _ time.Duration, bytes int) []byte { return make([]byte, bytes) }
-func (anyLayerFits) Waits(any) bool                   { return false }
+func (anyLayerFits) Waits(any) bool                                    { return false }
 
 type fixedRoom struct {
 	anyLayerFits
