@@ -137,9 +137,9 @@ func (t *Towers) checkGainedTables(previous *Towers) error {
 }
 
 // checkFilledTables is for a previous release that was imported, so that nothing records which embeddings it has.
-// One that has none of its first rows was left empty.
+// One that has none of its first rows was left empty. A retired release has no rows to compare.
 func (t *Towers) checkFilledTables(ctx context.Context, previous *Towers) error {
-	if len(previous.trainedWith()) > 0 {
+	if len(previous.trainedWith()) > 0 || len(tableNamesIn(previous.reader)) == 0 {
 		return nil
 	}
 	for _, name := range t.listed {
@@ -275,6 +275,7 @@ func (t *Towers) load(ctx context.Context, name string, held Tower) (Tower, erro
 //
 // An answer that ends before the held weights do is from a host that is behind, or under a bound that has been lowered.
 // Only in the first case does another host allow more, so this asks one, and takes the answer that lasts longer.
+// It never takes older weights for that, since a host that is cut off may not have heard of the lower bound.
 func (t *Towers) lookUpAfter(ctx context.Context, name string, held Tower) (*Rows, error) {
 	first, host, err := t.reader.lookupLayer(ctx, name, 0, held.Version, nil)
 	if err != nil || held.Version == 0 || !first.layerValidity.endsBefore(held.validity) {
@@ -287,7 +288,7 @@ func (t *Towers) lookUpAfter(ctx context.Context, name string, held Tower) (*Row
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	second, _, err := t.reader.lookupLayer(ctx, name, 0, held.Version, []*server{host})
-	if err == nil && second.Found[0] && first.layerValidity.endsBefore(second.layerValidity) {
+	if err == nil && second.Found[0] && second.Versions[0] >= first.Versions[0] && first.layerValidity.endsBefore(second.layerValidity) {
 		return second, nil
 	}
 	return first, nil

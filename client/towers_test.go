@@ -263,3 +263,40 @@ func TestAfterAnImportATableThatBothReleasesListIsNewIfOnlyTheLaterHasRows(t *te
 		}
 	}
 }
+
+func TestAHostWithOlderWeightsDoesNotWinByALongerValidity(t *testing.T) {
+	towers, cutOff := loadedTowers(t)
+	others, healthy := loadedTowers(t)
+	healthy.change(func() { healthy.version, healthy.tagged, healthy.behind = 6, 6, 59*time.Minute })
+	cutOff.change(func() { cutOff.tagged = 6 })
+	both := slices.Concat(towers.reader.routes.Load().holders[0], others.reader.routes.Load().holders[0])
+	towers.reader.routes.Store(&routes{tables: towerTables, holders: [][]*server{both}})
+	for range 100 {
+		next, err := towers.Refresh(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if weightOf(next) == 6 {
+			return
+		}
+	}
+	t.Error("no refresh took the weights of the host that has the lower bound")
+}
+
+func TestTowersLeaveARetiredImportWhoseModelTheyReadInPart(t *testing.T) {
+	towers, host := loadedTowers(t)
+	host.change(func() { host.itemsOfV2, host.haveBrands = 10, []string{"v2"} })
+	towers.listed = append(towers.listed, "brands")
+	view := *towers.reader.routes.Load()
+	view.tables = slices.Concat(towerTables, brandTables)
+	for i, table := range view.tables {
+		view.tables[i].Retired = table.Release() == "base"
+	}
+	view.releases = releases{confirmed: true, region: "here", all: []*freshetv1.Release{
+		{Name: "v2", State: freshetv1.ReleaseState_RELEASE_STATE_COMPLETE, LiveIn: []string{"here"}},
+	}}
+	towers.reader.routes.Store(&view)
+	if next, err := towers.Refresh(t.Context()); err != nil || next.Reader().Release() != "v2" {
+		t.Errorf("the towers did not move to v2: %v", err)
+	}
+}
