@@ -139,6 +139,32 @@ def test_a_listed_tensor_that_was_cast_can_be_changed_through_either_model(ranke
         assert torch.equal(copy.deepcopy(ranker)(X.double()), scores + penalty)
 
 
+@pytest.mark.parametrize("around", [nn.Sequential, WithOwnTrain])
+@pytest.mark.parametrize(
+    "cast",
+    [
+        lambda ranker: ranker.double().float(),
+        lambda ranker: copy.deepcopy(ranker.double()),
+        lambda ranker: pickle.loads(pickle.dumps(ranker.double())),
+        torch.inference_mode()(lambda ranker: ranker.double()),
+        pytest.param(
+            lambda ranker: ranker.model.double() and ranker,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the Ranker does not hear of it"),
+        ),
+    ],
+    ids=["and back", "copy", "pickle", "inference mode", "of the model alone"],
+)
+def test_a_change_of_a_listed_buffer_outlasts_a_refresh_after_any_cast(ranker_of, trained, cast, around):
+    model = around(nn.Linear(4, 4), Penalty("buffer"))
+    ranker = cast(ranker_of(model, model[1]))
+    dtype = ranker.model[1].penalty.dtype
+    with torch.inference_mode():
+        ranker.model[1].penalty[:2] = ranker.model[1].penalty[2:] = 7
+    for _ in range(2):
+        ranker.refresh()
+        assert torch.allclose(ranker(X.to(dtype)).float(), trained(X) + 7, atol=1e-5)
+
+
 def test_a_listed_layer_that_merges_its_weights_is_merged_only_once(ranker_of, trained):
     model = nn.Sequential(nn.Linear(4, 4), Merging())
     expected = copy.deepcopy(model[1]).eval()(trained(X))
@@ -174,6 +200,21 @@ def test_a_listed_weight_gets_a_merge_that_changed_nothing_in_the_untrained_mode
     for each in ranker, ranker, copy.deepcopy(ranker):
         assert torch.allclose(each(X), expected, atol=1e-5)
         each.refresh()
+
+
+def test_an_adapter_that_was_published_in_eval_mode_is_merged_into_a_listed_weight(eventually):
+    with (
+        Cluster([{"name": "tower", "format": "fp32", "dense": True}]) as cluster,
+        freshet.Publisher(cluster.origin_addresses, "trainer") as publisher,
+        freshet.Reader(cluster.relay_addresses) as reader,
+        torch.no_grad(),
+    ):
+        adapter, model = nn.Linear(4, 4).eval(), Adapted()
+        expected = model.base(X) + adapter(X)
+        freshet.torch.attach(publisher, [], {"tower": adapter}).close()
+        eventually(lambda: freshet.torch.load_dense(reader, "tower", nn.Linear(4, 4)))
+        ranker = freshet.torch.Ranker(reader, model.eval(), {"tower": model.adapter}, fixed=[model.base], every=3600)
+        assert torch.allclose(ranker(X), expected, atol=1e-5)
 
 
 def test_any_listed_object_is_shared(ranker_of):

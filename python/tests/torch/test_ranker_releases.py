@@ -119,6 +119,23 @@ class TestAnExtraTableThatNoListShows:
         ranker.refresh()
         assert ranker.release == ("v2" if had_brands else "base")
 
+    @pytest.mark.parametrize(
+        "had_brands",
+        [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rows tell"))],
+    )
+    def test_after_a_retired_import(self, cluster, reader, train, eventually, tmp_path, had_brands):
+        old = Model(brands=nn.Embedding(10, 4)) if had_brands else Model()
+        save_file(nn.ModuleDict({**old.tables, "tower": old.tower}).state_dict(), tmp_path / "old.safetensors")
+        subprocess.run(["freshet", "import", tmp_path / "old.safetensors", "--config", cluster.config], check=True)
+        eventually(lambda: freshet.torch.load_dense(reader, "tower", nn.Linear(4, 1)))
+        ranker = ranker_of(reader, Model().reading(reader))
+        train(Model(brands=nn.Embedding(10, 4)), "v2")
+        subprocess.run(["freshet", "release", "retire", "base", "--force", "--config", cluster.config], check=True)
+        eventually(lambda: all(each.retired for each in reader._routes.tables.values() if each.release == "base"))
+        with contextlib.suppress(ValueError, freshet.FreshetError):
+            ranker.refresh()
+        assert ranker.release == ("v2" if had_brands else "base")
+
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first ids are looked at")
 def test_after_an_import_a_table_of_raw_ids_is_new_too(eventually, tmp_path):

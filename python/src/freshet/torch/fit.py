@@ -108,7 +108,8 @@ def check_fit(
         now, earlier = Tables.of(reader, towers), previous.with_later_ones(reader)
         gained = now.gained_since(earlier) - used
         if not gained and not earlier.trained:
-            gained = _filled_since(reader, reader.in_release(earlier.release), (now.listed & earlier.listed) - used)
+            in_both = now.listed & _tables_of(reader, earlier.release)  # A retired release has no rows to compare.
+            gained = _filled_since(reader, reader.in_release(earlier.release), in_both - used)
         if gained:
             raise ValueError(
                 f"it has the tables {sorted(gained)}, which {previous.release} lacks and the model does not read: "

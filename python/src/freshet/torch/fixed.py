@@ -64,7 +64,27 @@ class Fixed:
         shared = {name: self._casts[name][1] if name in self._casts else each for name, each in self.state.items()}
         names = {name for name, tensor in self.state_in(serving).items() if _are_one(tensor, shared[name])}
         yield
+        for name, buffer in list(serving.named_buffers(remove_duplicate=False)):
+            if name in names and buffer.is_inference() and buffer is not self.state[name]:
+                path, _, attribute = name.rpartition(".")
+                with torch.inference_mode(False):  # An inference tensor cannot be written once it has another's data.
+                    serving.get_submodule(path)._buffers[attribute] = buffer.clone()
         self.share_again(serving, names)
+
+    def cast_back_in(self, model: nn.Module) -> set[torch.Tensor]:
+        """The listed tensors that a copy holds although a cast serves in their place, as after to() there and back."""
+        return {each for name, each in self.state_in(model).items() if name in self._casts and each is self.state[name]}
+
+    @contextlib.contextmanager
+    def loading(self, template: nn.Module) -> Iterator[None]:
+        """A load in eval mode merges the old adapter and takes out the new one. No table has a fixed weight to mend."""
+        at_risk = tensors_that_modes_may_change(template)
+        with torch.inference_mode(False):
+            before = {name: each.data.clone() for name, each in self.state_in(template).items() if each in at_risk}
+        yield
+        for name, tensor in self.state_in(template).items():
+            if name in before and _differ(before[name], tensor):
+                tensor.data = before[name]
 
     def _shared(self, name: str, device: torch.device, dtype: torch.dtype) -> torch.Tensor:
         """A cast can share no memory with the listed tensor, and the program may write to either of them.

@@ -129,6 +129,7 @@ class Ranker(ConnectedModule):
             state["_fixed"] = Fixed(model, map(model.get_buffer, state.pop("_fixed_buffers", ())), ())
         super().__setstate__(state)  # type: ignore[no-untyped-call]
         self._template = self._copy(self.model, self._written(self.model))
+        self._fixed.share_again(self.model)
         self._refresher.outside.trust(self._fixed.listed)
 
     @property
@@ -330,7 +331,8 @@ class Ranker(ConnectedModule):
             if sketches_in(record) != sketches_in(self._refresher.records.get(table, {})):
                 check_unsaved(table, tower, record, set(self._fixed.state_in(model).values()))
 
-        return load_tower(reader, table, tower, model, check)
+        with self._fixed.loading(model):
+            return load_tower(reader, table, tower, model, check)
 
     def _told_of_load(self, template: ModelCopy) -> ModelCopy:
         """A module around a tower may keep results of it too. But its own loading may need the embeddings' weights."""
@@ -369,7 +371,7 @@ class Ranker(ConnectedModule):
     def _written(self, model: nn.Module) -> set[torch.Tensor]:
         """The tensors that a call, or a change of mode, may write to."""
         buffers = set(model.buffers()).difference(self._fixed.state_in(model).values())
-        return buffers | tensors_that_modes_may_change(model)
+        return buffers | tensors_that_modes_may_change(model) | self._fixed.cast_back_in(model)
 
     def _guard(self, unused: ModelCopy) -> None:
         """A copy that has a cycle lives until the garbage collector finds it. Unguarded, it would hold its weights."""
