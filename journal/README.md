@@ -291,6 +291,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against proofs of descent](tries-against-proofs-of-descent.md)
 - [Tries against imports, exports, releases and overrides](tries-against-imports-and-releases.md)
 - [Tries against the line for memory, slower pings and the tags of a silence](tries-against-reservations-pings-and-tags.md)
+- [Second tries against `fixed`, towers, the loader, exports and retirements](second-tries-against-fixed-towers-and-the-loader.md)
 - [The region's simulations on many seeds](many-seeds.md)
 - [A stranger follows the manual, and upgrades a cluster](a-stranger-follows-the-manual.md)
 

@@ -43,8 +43,9 @@ def scores_alike(reader, model, trained, ids):
 
 
 @pytest.fixture
-def cluster():
-    with Cluster(TABLES, settings={"models": [{"name": "ads", "share": "30%", "tables": TABLES}]}) as cluster:
+def cluster(request):
+    tables = [*TABLES, *getattr(request, "param", [])]
+    with Cluster(tables, settings={"models": [{"name": "ads", "share": "30%", "tables": TABLES}]}) as cluster:
         yield cluster
 
 
@@ -119,22 +120,27 @@ class TestAnExtraTableThatNoListShows:
         ranker.refresh()
         assert ranker.release == ("v2" if had_brands else "base")
 
-    @pytest.mark.parametrize(
-        "had_brands",
-        [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rows tell"))],
-    )
-    def test_after_a_retired_import(self, cluster, reader, train, eventually, tmp_path, had_brands):
-        old = Model(brands=nn.Embedding(10, 4)) if had_brands else Model()
-        save_file(nn.ModuleDict({**old.tables, "tower": old.tower}).state_dict(), tmp_path / "old.safetensors")
-        subprocess.run(["freshet", "import", tmp_path / "old.safetensors", "--config", cluster.config], check=True)
-        eventually(lambda: freshet.torch.load_dense(reader, "tower", nn.Linear(4, 1)))
-        ranker = ranker_of(reader, Model().reading(reader))
-        train(Model(brands=nn.Embedding(10, 4)), "v2")
-        subprocess.run(["freshet", "release", "retire", "base", "--force", "--config", cluster.config], check=True)
-        eventually(lambda: all(each.retired for each in reader._routes.tables.values() if each.release == "base"))
-        with contextlib.suppress(ValueError, freshet.FreshetError):
-            ranker.refresh()
-        assert ranker.release == ("v2" if had_brands else "base")
+
+@pytest.mark.parametrize("cluster", [[{"name": "brands", "format": "fp32", "dimension": 4}]], indirect=True)
+@pytest.mark.parametrize(
+    "had_brands",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rows tell")),
+    ],
+)
+def test_after_a_retired_import(cluster, reader, train, eventually, tmp_path, had_brands):
+    old = Model(brands=nn.Embedding(10, 4)) if had_brands else Model()
+    save_file(nn.ModuleDict({**old.tables, "tower": old.tower}).state_dict(), tmp_path / "old.safetensors")
+    subprocess.run(["freshet", "import", tmp_path / "old.safetensors", "--config", cluster.config], check=True)
+    eventually(lambda: freshet.torch.load_dense(reader, "tower", nn.Linear(4, 1)))
+    ranker = ranker_of(reader, Model().reading(reader))
+    train(Model(brands=nn.Embedding(10, 4)), "v2")
+    subprocess.run(["freshet", "release", "retire", "base", "--force", "--config", cluster.config], check=True)
+    eventually(lambda: all(each.retired for each in reader._routes.tables.values() if each.release == "base"))
+    with contextlib.suppress(ValueError, freshet.FreshetError):
+        ranker.refresh()
+    assert ranker.release == ("v2" if had_brands else "base")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first ids are looked at")
