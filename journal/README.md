@@ -240,6 +240,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Separate machines](runs-on-separate-machines.md)
 - [The audit](runs-of-the-audit.md)
 - [Five suspected losses, tried again](suspected-losses-tried-again.md)
+- [CI on cores that other work shared](ci-on-shared-cores.md)
 
 **Bugs**
 
