@@ -96,6 +96,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An overtaken row never lands](late-writes.md), which tickets replaced
 - [Writers that share a row are ordered by tickets](tickets.md)
 - [Tries against tickets, and the order of batches](tries-against-tickets-and-batch-order.md)
+- [Second tries against tickets, and the order of batches](second-tries-against-tickets-and-batch-order.md)
 - [Room to rebuild the path of a row](room-for-the-data-path.md)
 - [Retries, order and fences are decided when an entry is applied](safe-retries.md)
 - [Comparing the origin's members](comparing-the-members.md)
