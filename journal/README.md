@@ -280,6 +280,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against layers' memory, the relays' log and the deaf listener](tries-against-layers-logs-and-listeners.md)
 - [Second tries against rankers and releases](second-tries-against-rankers-and-releases.md)
 - [Tries against the catalog, its receipts and its lineage](tries-against-the-catalog.md)
+- [Tries against the catalog's later fixes](tries-against-the-catalogs-later-fixes.md)
 - [A new user's first hour with rollbacks, models, checkpoints and the chart](a-new-users-first-hour.md)
 - [Features meet in the audit, one step at a time](features-meet-in-the-audit.md)
 - [Tests that were replaced](tests-that-were-replaced.md)
