@@ -637,6 +637,9 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1621: [A load in eval mode spoiled a fixed weight](1621-load-in-eval-spoils-a-fixed-weight.md)
 - 1622: [More updates of a cast buffer were undone](1622-more-updates-of-a-cast-buffer-undone.md) (fixed in part)
 - 1623: [A second host's longer validity hid newer towers](1623-second-host-hides-newer-towers.md)
+- 1640: [A tower with running statistics was refused at its restart](1640-running-statistics-refuse-a-restart.md)
+- 1641: [A module with a `ShardedTensor` could not be saved](1641-sharded-tensor-cannot-be-saved.md)
+- 1642: [A frozen tower with running statistics is refused at its restart](1642-frozen-tower-with-statistics-is-refused.md) (open)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

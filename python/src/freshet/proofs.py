@@ -4,6 +4,9 @@ Most formats keep only tensors, so the proof is a digest of the weights. A threa
 waits for the origin. Weights that are as they were at attach are no proof, since a fixed seed may draw them again.
 They count only as part of a whole model that has changed or had a proof. If they had none, they are those with which
 the run begins, and may be untrained. The origin is told that too, and no name speaks for those very weights.
+
+Parameters that have changed speak for their tower's buffers too. Each rank may keep statistics of its own in those,
+and a distributed checkpoint takes them from any rank.
 """
 
 import contextlib
@@ -48,6 +51,7 @@ class Proofs:
         self._origin = origin(lambda: not self._stopped.is_set())
         self._lineages = lineages
         self._at_attach: dict[Lineage, int] = {}
+        self._parameters_at_attach: dict[Lineage, int] = {}
         self._saved: dict[Lineage, int] = {}  # the digests of a checkpoint of which only a part has been seen
         self._runs: Mapping[str, int] = {}
         self._first: Collection[Lineage] = ()  # those that had no proof at attach
@@ -59,13 +63,19 @@ class Proofs:
         """All by which the model could prove its descent."""
         self._at_attach = {lineage: lineage.digest() for lineage in self._lineages}
         names = {name for lineage in self._lineages for names in lineage.names() for name in names}
-        return {*names, *self._at_attach.values(), _joint(self._at_attach), _as_first(self._at_attach)}
+        self._parameters_at_attach = {lineage: lineage.digest_without_buffers() for lineage in self._lineages}
+        digests = {*self._at_attach.values(), *self._parameters_at_attach.values()}
+        return {*names, *digests, _joint(self._at_attach), _as_first(self._at_attach)}
 
     def unproven(self, lineage: Lineage, proven: Collection[int]) -> list[bool]:
         """For each parameter, whether it lacks a proof among the claims that the origin has confirmed."""
         is_checkpoint = self._at_attach[lineage] in proven or _joint(self._at_attach) in proven
         is_first = _as_first(self._at_attach) in proven
-        return [not is_checkpoint and (is_first or names.isdisjoint(proven)) for names in lineage.names()]
+        has_saved_parameters = self._parameters_at_attach[lineage] in proven
+        return [
+            not is_checkpoint and (left_out or not has_saved_parameters) and (is_first or names.isdisjoint(proven))
+            for names, left_out in zip(lineage.names(), lineage.left_out_of_loads(), strict=True)
+        ]
 
     @contextlib.contextmanager
     def following(self, runs: Mapping[str, int], proven: Mapping[str, Collection[int]]) -> Iterator[None]:
@@ -120,6 +130,8 @@ class Proofs:
         if digest != self._at_attach[lineage]:
             self.note_update()
             self._send([(lineage, digest)])
+        if (parameters := lineage.digest_without_buffers()) not in (digest, self._parameters_at_attach[lineage]):
+            self._send([(lineage, parameters)])
         if len(self._saved) == len(self._lineages):
             whole, self._saved = self._saved, {}
             unchanged = [each for each in whole if whole[each] == self._at_attach[each]]

@@ -31,7 +31,13 @@ class Lineage(Protocol):
     table: Table
 
     def digest(self) -> int:
-        """Of all its parameters as they are now. It is the same on every device."""
+        """Of all its weights as they are now. It is the same on every device."""
+
+    def digest_without_buffers(self) -> int:
+        """As of the last digest."""
+
+    def left_out_of_loads(self) -> Sequence[bool]:
+        """For each weight, whether others have been seen to be loaded and it has not."""
 
     def names(self) -> Sequence[Set[int]]:
         """For each parameter, the names of the runs that it descends from."""

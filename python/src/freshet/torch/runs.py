@@ -67,7 +67,8 @@ def weights_of(module: nn.Module) -> dict[str, torch.Tensor]:
 def _name_of_this_save(module: nn.Module, own_name: int) -> int:
     """It changes with each write that PyTorch counts, so a save from before training has another."""
     weights = [each for each in weights_of(module).values() if not nn.parameter.is_lazy(each)]
-    return digest_of_all([own_name, *map(writes_to, weights)]) >> 1
+    with torch._C.DisableTorchFunctionSubclass():  # A ShardedTensor would refuse the question.
+        return digest_of_all([own_name, *map(writes_to, weights)]) >> 1
 
 
 class ModuleLineage:
@@ -88,6 +89,14 @@ class ModuleLineage:
     def digest(self) -> int:
         self._digests = digests = {id(tensor): digest_of(tensor) for tensor in self._tensors()}
         return digest_of_all([self._first_id, *digests.values()])
+
+    def digest_without_buffers(self) -> int:
+        buffers = {id(buffer) for part in self._modules for buffer in part._buffers.values()}
+        return digest_of_all([self._first_id, *(each for key, each in self._digests.items() if key not in buffers)])
+
+    def left_out_of_loads(self) -> list[bool]:
+        loaded = [name in _mark_of(part).names for part, name in self._homes]
+        return [not each for each in loaded] if any(loaded) else loaded
 
     def names(self) -> list[Set[int]]:
         return [_mark_of(part).names.get(name, frozenset()) for part, name in self._homes]

@@ -1,0 +1,80 @@
+"""A tower's own statistics change at each call and differ between ranks. Its checkpoints must be accepted even so."""
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.distributed._shard import shard_parameter
+from torch.distributed._shard.sharding_spec import ChunkShardingSpec
+
+import freshet.torch
+from freshet import Publisher
+from freshet.local import Cluster
+
+REFUSAL = "restarts without its checkpoint"
+
+
+@pytest.fixture(scope="module")
+def publisher():
+    tables = [{"name": "tower", "format": "fp32", "dense": True}]
+    with Cluster(tables) as cluster, Publisher(cluster.origin_addresses, "trainer") as publisher:
+        yield publisher
+
+
+def new_tower():
+    torch.manual_seed(0)
+    tower = nn.Linear(2, 2)
+    tower.register_buffer("mean", torch.zeros(2))
+    return tower
+
+
+def run(publisher, tower, **options):
+    """Returns a checkpoint that names no run, and is older than the origin's weights."""
+    with freshet.torch.attach(publisher, [], {"tower": tower}, **options), torch.no_grad():
+        for tensor in tower.weight, tower.mean:
+            tensor += 1
+        checkpoint = {name: tensor.clone() for name, tensor in tower.state_dict().items()}
+        tower.weight += 1
+    return checkpoint
+
+
+@pytest.mark.parametrize("in_place", [False, True])
+def test_a_checkpoint_may_have_the_statistics_of_another_rank(publisher, in_place):
+    checkpoint, tower = run(publisher, new_tower(), other_run="replace"), new_tower()
+    checkpoint["mean"] += 0.01
+    if in_place:
+        for name, tensor in tower.state_dict().items():
+            tensor.copy_(checkpoint[name])
+    else:
+        tower.load_state_dict(checkpoint)
+    run(publisher, tower)
+
+
+def test_parameters_do_not_speak_for_a_buffer_that_their_load_left_out(publisher):
+    checkpoint, tower = run(publisher, new_tower(), other_run="replace"), new_tower()
+    del checkpoint["mean"]
+    tower.load_state_dict(checkpoint, strict=False)
+    with pytest.raises(ValueError, match=f"'mean'.*{REFUSAL}"):
+        run(publisher, tower)
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="only parameters that have changed speak for buffers")
+def test_a_frozen_tower_may_have_the_statistics_of_another_rank(publisher):
+    tower = new_tower()
+    with freshet.torch.attach(publisher, [], {"tower": tower}, other_run="replace"):
+        tower.mean += 1
+        checkpoint = dict(tower.state_dict()) | {"mean": tower.mean + 0.01}
+    restarted = new_tower()
+    restarted.load_state_dict(checkpoint)
+    run(publisher, restarted)
+
+
+def test_a_module_with_a_sharded_tensor_can_be_saved(tmp_path, monkeypatch):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    dist.init_process_group("gloo", init_method=f"file://{tmp_path}/group", rank=0, world_size=1)
+    try:
+        layer = nn.Linear(4, 4)
+        shard_parameter(layer, "weight", ChunkShardingSpec(0, ["rank:0/cpu"]))
+        assert set(layer.state_dict()) == {"weight", "bias"}
+    finally:
+        dist.destroy_process_group()
