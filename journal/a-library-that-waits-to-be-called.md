@@ -19,3 +19,19 @@ No setting changes that, and the first threads exist before any of our Go code r
 **A gain that we had not planned.** A server that forks its workers before its first call no longer needs `dlopen`.
 
 **What is left.** The first call still raises the soft limit on descriptors to the hard one, as Go does. Putting it back could stop a reader of hundreds of hosts, until its use of descriptors has a bound.
+
+## Measured
+
+`4783cbfe` and `4d25a656` ran `bench/library/run.py` and `python/bench/throughput.py` in turns, three times each, on a machine of 32 cores that did nothing else. The first checks every row. These are each run's medians, in µs.
+
+| | `4783cbfe` | `4d25a656` |
+|---|---|---|
+| 10 rows from C | 379, 313, 329 | 312, 337, 347 |
+| 500 rows from C | 684, 524, 543 | 562, 557, 601 |
+| 13,000 rows from C | 5,992, 4,723, 4,720 | 4,902, 4,695, 5,122 |
+| 10 rows from Go, which has no loader | 337, 294, 307 | 304, 302, 332 |
+| 100 fp32 rows from Python | 590, 740, 690 | 720, 620, 650 |
+| Python's CPU for each fp32 row that it publishes | 1.99, 2.26, 2.11 | 2.16, 2.12, 2.05 |
+| stolen time, s | 34.9, 0.8, 5.0 | 2.4, 6.7, 1.8 |
+
+Every new median lies within the old range, but the first old run was robbed. Without it the new code is up to a tenth slower, from Go as much as from C, so the loader is not the cause. Three runs cannot tell that from noise.
