@@ -640,6 +640,8 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1640: [A tower with running statistics was refused at its restart](1640-running-statistics-refuse-a-restart.md)
 - 1641: [A module with a `ShardedTensor` could not be saved](1641-sharded-tensor-cannot-be-saved.md)
 - 1642: [A frozen tower with running statistics is refused at its restart](1642-frozen-tower-with-statistics-is-refused.md) (open)
+- 1650: [Trained parameters proved buffers that their load had not filled](1650-parameters-prove-buffers-that-were-not-loaded.md)
+- 1651: [A tower's statistics spoil the proof of a table that was frozen at the save](1651-statistics-spoil-a-frozen-tables-proof.md) (open)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

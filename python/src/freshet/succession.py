@@ -37,7 +37,7 @@ class Lineage(Protocol):
         """As of the last digest."""
 
     def left_out_of_loads(self) -> Sequence[bool]:
-        """For each weight, whether others have been seen to be loaded and it has not."""
+        """For each weight, whether a load has been seen, and the last one did not fill it."""
 
     def names(self) -> Sequence[Set[int]]:
         """For each parameter, the names of the runs that it descends from."""

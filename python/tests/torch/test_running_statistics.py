@@ -58,6 +58,20 @@ def test_parameters_do_not_speak_for_a_buffer_that_their_load_left_out(publisher
         run(publisher, tower)
 
 
+@pytest.mark.parametrize("buffer", ["left out over first weights", "of another shape"])
+def test_parameters_do_not_speak_for_a_buffer_that_their_load_did_not_fill(publisher, buffer):
+    checkpoint, tower = run(publisher, new_tower(), other_run="replace"), new_tower()
+    if buffer == "of another shape":
+        with pytest.raises(RuntimeError, match="size mismatch"):
+            tower.load_state_dict(checkpoint | {"mean": torch.zeros(3)})
+    else:
+        del checkpoint["mean"]
+        tower.load_state_dict(new_tower().state_dict())
+        tower.load_state_dict(checkpoint, strict=False)
+    with pytest.raises(ValueError, match=f"'mean'.*{REFUSAL}"):
+        run(publisher, tower)
+
+
 @pytest.mark.xfail(strict=True, raises=ValueError, reason="only parameters that have changed speak for buffers")
 def test_a_frozen_tower_may_have_the_statistics_of_another_rank(publisher):
     tower = new_tower()

@@ -34,6 +34,8 @@ class _Mark:
 
     #: By weight, the runs that it descends from.
     names: dict[str, Set[int]] = field(default_factory=dict)
+    #: The weights that the last load has filled.
+    loaded: set[str] = field(default_factory=set)
     #: The run of each open mirror, by the function that hears a save, and says whether it may name that run.
     mirrors: dict[Callable[[], bool], int] = field(default_factory=dict)
     #: The name that the last mirror gave it, and the digests with which that left the weights.
@@ -95,8 +97,8 @@ class ModuleLineage:
         return digest_of_all([self._first_id, *(each for key, each in self._digests.items() if key not in buffers)])
 
     def left_out_of_loads(self) -> list[bool]:
-        loaded = [name in _mark_of(part).names for part, name in self._homes]
-        return [not each for each in loaded] if any(loaded) else loaded
+        has_had_a_load = any(name in _mark_of(part).names for part, name in self._homes)
+        return [has_had_a_load and name not in _mark_of(part).loaded for part, name in self._homes]
 
     def names(self) -> list[Set[int]]:
         return [_mark_of(part).names.get(name, frozenset()) for part, name in self._homes]
@@ -160,6 +162,8 @@ def _note_load(module: nn.Module, given: Mapping[str, object], metadata: Mapping
         if name in given:  # A trainer may give strict=False, or catch the error for another shape.
             fits = not nn.parameter.is_lazy(weight) and getattr(given[name], "shape", None) == weight.shape
             mark.names[name], mark.own_name = names if fits else frozenset(), None
+            if fits:
+                mark.loaded.add(name)
 
 
 def _listen() -> None:
@@ -187,6 +191,8 @@ def _listen() -> None:
         **kwargs: Any,
     ) -> None:
         load(module, state_dict, prefix, local_metadata, *args, **kwargs)
+        if mark := _marks.get(id(module)):
+            mark.loaded.clear()
         if given := {name: state_dict[prefix + name] for name in weights_of(module) if prefix + name in state_dict}:
             _note_load(module, given, local_metadata or {})
 
