@@ -11,3 +11,11 @@ One run of CI, on `a55ca759`, shared its 32 cores with other clusters and tests.
 | `TestCallersThatTimeOutLeaveTheOthersHalfOfThePath` | 46 publishes succeeded, where it demands 50 of about 100. In 20 runs each beside other work, `4783cbfe` had from 60 to 108, and the new code from 55 to 104. The dips were not traced. |
 
 The last three are unchanged, and so can still fail on a machine that is short of CPU.
+
+## Two later runs
+
+On `4d25a656`, with little beside it, CI passed all 6,491 tests in 1,194 s.
+
+On `b3f74633`, beside PyTorch tests and a build, `TestCallersThatTimeOutLeaveTheOthersHalfOfThePath` failed again, with 36 publishes, and took twice its usual time. No Go code differs between those two commits. We had trusted the idle priority to keep other work out of CI's way. That is probably wrong where the kernel shares cores out by session first, as it did here.
+
+Under the same load, the finder's script of 1230 left its last table open. It kills the origin 0.4 s after that table's import, which fits the known issue of a load that ends just as the origin is lost. We did not trace it.
