@@ -14,9 +14,11 @@ type shape struct {
 	rate                    float64
 	// steady is how long the shard runs without a fault, before the first and after each.
 	steady time.Duration
-	// length is how long the case wide is measured, and pause for how long the case faults stops pausedHosts.
-	length, pause time.Duration
-	pausedHosts   int
+	// length is how long the case wide is measured, and trouble for how long troubledHosts are paused or starved.
+	length, trouble time.Duration
+	troubledHosts   int
+	// leastStarvedLag is how far each starved host must fall behind, for the run to show anything.
+	leastStarvedLag time.Duration
 	// play runs the case, on a loaded shard to which rows are being written.
 	play func(*run, context.Context) error
 }
@@ -28,7 +30,11 @@ var cases = map[string]shape{
 	},
 	"faults": {
 		hosts: 19, partitions: 19, rows: 4e6, rate: 960e3, steady: 5 * time.Second,
-		pause: 10 * time.Second, pausedHosts: 12, play: (*run).playFaults,
+		trouble: 10 * time.Second, troubledHosts: 12, play: (*run).playFaults,
+	},
+	"starved": {
+		hosts: 19, partitions: 19, rows: 4e6, rate: 960e3, steady: 5 * time.Second,
+		trouble: 100 * time.Second, troubledHosts: 16, leastStarvedLag: time.Minute, play: (*run).playStarved,
 	},
 	"large": {
 		hosts: 1, partitions: 2, rows: 26e6, rate: 100e3, steady: 5 * time.Second,
@@ -74,10 +80,10 @@ func (r *run) playLarge(ctx context.Context) error {
 }
 
 func (r *run) pauseHosts(ctx context.Context) error {
-	paused := r.shard.hosts[:r.pausedHosts]
-	r.say("%d hosts pause for %v", len(paused), r.pause)
+	paused := r.shard.hosts[:r.troubledHosts]
+	r.say("%d hosts pause for %v", len(paused), r.trouble)
 	excuse(paused, down)
-	if err := errors.Join(each(paused, (*node).Pause), sleep(ctx, r.pause), each(paused, (*node).Resume)); err != nil {
+	if err := errors.Join(each(paused, (*node).Pause), sleep(ctx, r.trouble), each(paused, (*node).Resume)); err != nil {
 		return err
 	}
 	return r.timeRecovery(ctx, "after_pause_s", paused)

@@ -25,6 +25,7 @@ const (
 	notCaughtUp   violation = "did not catch up"
 	died          violation = "ended by itself"
 	tooSlow       violation = "rate not reached"
+	noFault       violation = "the fault did not take effect"
 )
 
 // result collects a run's figures and violations. It is safe for concurrent use.

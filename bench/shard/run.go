@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkfeed/freshet/lab/binary"
 	"github.com/larkfeed/freshet/lab/folder"
+	"github.com/larkfeed/freshet/lab/process"
 )
 
 const (
@@ -18,15 +19,16 @@ const (
 	lastPatience = 5 * time.Minute
 	// quiet is how long nodes must stay caught up, for that to count.
 	quiet = 3 * time.Second
-	// loadRate is the rows a second of the first load, which is not measured.
-	loadRate = 400e3
+	// fullLoadRate is the rows a second of the first load, which is not measured.
+	fullLoadRate = 400e3
 	// leastShareOfRate is how much of the rate the stand-in must write, for a run to say anything about that rate.
 	leastShareOfRate = 0.99
 )
 
 type options struct {
 	shape
-	seed uint64
+	seed     uint64
+	loadRate float64
 	// program is built if it is empty.
 	program, folders, logs string
 	progress               func(line string)
@@ -113,7 +115,7 @@ func (r *run) start(ctx context.Context, background *sync.WaitGroup) error {
 
 func (r *run) load(ctx context.Context) error {
 	r.say("loading %d rows", r.rows)
-	r.trainer.setRate(loadRate)
+	r.trainer.setRate(r.loadRate)
 	for !r.ledger.loaded() {
 		if err := sleep(ctx, 50*time.Millisecond); err != nil {
 			return err
@@ -127,10 +129,14 @@ func (r *run) write(ctx context.Context) error {
 	r.say("writing %.0f rows a second", r.rate)
 	excuse(r.shard.nodes(), none)
 	asked, written := r.trainer.rowsAskedFor(), r.ledger.rowsWritten()
+	before := process.MachineLoad()
 	r.trainer.setRate(r.rate)
 	if err := errors.Join(sleep(ctx, r.steady), r.play(r, ctx)); err != nil {
 		return err
 	}
+	load := process.MachineLoad().Since(before)
+	r.result.set("stolen_s", load.Stolen.Seconds())
+	r.result.set("stolen_percent", 100*float64(load.Stolen)/float64(max(load.Busy+load.Idle, 1)))
 	r.trainer.setRate(0)
 	r.say("the writes have stopped")
 	if err := r.level(ctx, r.shard.nodes()); err != nil {

@@ -15,8 +15,8 @@ func small(t *testing.T, name string) options {
 	}
 	s := cases[name]
 	s.hosts, s.partitions, s.rows, s.rate = 2, 2, 4000, 4000
-	s.steady, s.length, s.pause, s.pausedHosts = time.Second/2, time.Second, 3*time.Second, 1
-	return options{shape: s, seed: 1, folders: t.TempDir(), logs: t.TempDir(), progress: func(line string) { t.Log(line) }}
+	s.steady, s.length, s.trouble, s.troubledHosts = time.Second/2, time.Second, 3*time.Second, 1
+	return options{shape: s, seed: 1, loadRate: fullLoadRate, folders: t.TempDir(), logs: t.TempDir(), progress: func(line string) { t.Log(line) }}
 }
 
 func TestASmallShardGetsThroughEveryFault(t *testing.T) {
@@ -29,7 +29,7 @@ func TestASmallShardGetsThroughEveryFault(t *testing.T) {
 		t.Error(err)
 	}
 	t.Log("\n", result)
-	for _, figure := range []string{"after_pause_s", "after_relay_death_s", "after_relay_return_s", "after_crash_s", "longest_stop_s"} {
+	for _, figure := range []string{"after_pause_s", "after_relay_death_s", "after_relay_return_s", "after_crash_s", "longest_stop_s", "stolen_percent"} {
 		if _, found := result.figures[figure]; !found {
 			t.Errorf("there is no figure %s", figure)
 		}

@@ -58,6 +58,8 @@ type watch struct {
 	// pulsed is when each partition's pulse was last seen to have moved on, or to be the latest.
 	pulsed      []time.Time
 	longestStop time.Duration
+	// worstExcusedLag is the furthest that it has been behind while it had the licence cutOff.
+	worstExcusedLag time.Duration
 }
 
 func newWatch(name string, host looker, ledger *ledger, result *result, seed uint64) *watch {
@@ -98,6 +100,9 @@ func (w *watch) look(ctx context.Context) {
 	w.answered = asked
 	if lag > caughtUpLag {
 		w.behind = time.Now()
+	}
+	if w.licence == cutOff {
+		w.worstExcusedLag = max(w.worstExcusedLag, lag)
 	}
 	if w.licence == none {
 		w.result.noteLookup(took, lag)
@@ -154,6 +159,12 @@ func (w *watch) lastBehind() time.Time {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.behind
+}
+
+func (w *watch) worstLag() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.worstExcusedLag
 }
 
 // takeLongestStop returns the longest that any partition has been seen to get no newer rows, since the last call.
