@@ -46,8 +46,13 @@ type part struct {
 	// inFlight is how many parts were in flight once its newest copy had been sent, and tripBefore the lane's lastTrip then.
 	inFlight   int
 	tripBefore time.Duration
-	// isProbe marks a part with no rows, which the lane made itself; see in_doubt.go.
+	// isProbe marks a part that changes no row, which the lane made itself; see in_doubt.go.
 	isProbe bool
+	// isWatched says that an earlier load must know if it has landed. If it fails in doubt, inquiry finds out.
+	// withheld has its rows in that inquiry, until they are known to have landed; see inquiry.go.
+	isWatched bool
+	inquiry   *part
+	withheld  *freshetv1.Rows
 
 	// These are times on leader.Now, under the lane's lock. Until inDoubtUntil, a copy that was sent may join
 	// a log; see in_doubt.go. earlierCopiesExpire is the same without the newest copy, which went at sentAt.
@@ -201,10 +206,17 @@ func (l *lane) remove(i int, answer *freshetv1.PublishToGroupResponse, err error
 	l.failedInDoubtUntil = max(l.failedInDoubtUntil, p.inDoubtUntil)
 	l.bytes -= len(p.rows.Values)
 	if i < l.sent {
-		l.sent--
 		l.sentBytes -= len(p.rows.Values)
 	}
+	inquiry := l.inquiryAfter(p)
 	p.finish(answer, err)
+	if inquiry != nil {
+		l.parts[i] = inquiry
+		return
+	}
+	if i < l.sent {
+		l.sent--
+	}
 	l.parts = slices.Delete(l.parts, i, i+1)
 }
 
@@ -400,6 +412,8 @@ func (l *lane) Take(received leader.Answer) error {
 			l.remove(0, nil, errOwnCopyDamaged)
 		}
 		err = errDamaged
+	case l.hasFoundRows(err):
+		err = errRefused
 	case err != nil:
 		// The part has its refusal. The rest go on a new stream.
 		l.parts[0].lastCopyRefused()

@@ -12,7 +12,8 @@ import (
 // a batch that began later, each batch takes a place among those of its table before any work is done on it.
 //
 //   - A batch waits until the earlier ones have been queued, unless they are loads, which may take hours.
-//   - A load leaves out the rows that a later batch has published meanwhile. It sends those for which the later batch has failed.
+//   - A load leaves out the rows that a later batch has published meanwhile. It sends those that are known not to have
+//     landed. If a later batch has failed for want of an answer, the origin is asked; see inquiry.go.
 //
 // Only a load waits for a later batch, and nothing waits for an earlier load, so no batches can wait for each other.
 
@@ -122,11 +123,16 @@ func (g *passage) enter(p *part) error {
 		return nil
 	}
 	if g.place.overtaken != nil {
-		if err := g.leaveOut(g.place.overtaken[g.piece.Group].versions, p); err != nil {
+		later := &g.place.overtaken[g.piece.Group]
+		if err := later.checkKnows(g.piece); err != nil {
+			return err
+		}
+		if err := g.leaveOut(later.versions, p); err != nil {
 			return err
 		}
 	}
 	for _, load := range g.place.earlier {
+		p.isWatched = p.isWatched || !load.isQueued()
 		load.overtaken[g.piece.Group].note(slices.Concat(g.piece.IDs, g.piece.Deletes), p)
 	}
 	return nil

@@ -2,17 +2,21 @@ package client
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
 
 // overtaken is what later batches have queued for one group since a load began. order.go has the rule.
 type overtaken struct {
-	// pending has their parts that have neither an answer nor an error yet.
+	// pending has their parts of which it is not yet settled whether they have landed.
 	pending []overtaker
 	// versions has, by id, those of the rows that they have published.
 	versions map[uint64]uint64
+	// unknown has, by id, why the origin would not say whether a row of theirs has landed.
+	unknown map[uint64]error
 }
 
 type overtaker struct {
@@ -36,21 +40,43 @@ func (o *overtaken) note(ids []uint64, p *part) {
 // settle takes in the outcomes of the parts that have finished.
 func (o *overtaken) settle() {
 	o.pending = slices.DeleteFunc(o.pending, func(later overtaker) bool {
-		if later.part.answer != nil {
-			o.notePublished(later)
+		answer, isSettled, err := later.part.landing()
+		if answer != nil {
+			o.notePublished(later.ids, answer)
+		} else if err != nil {
+			o.noteUnknown(later.ids, err)
 		}
-		return later.part.answer != nil || later.part.err != nil
+		return isSettled
 	})
 }
 
+func (o *overtaken) noteUnknown(ids []uint64, err error) {
+	if o.unknown == nil {
+		o.unknown = map[uint64]error{}
+	}
+	for _, id := range ids {
+		o.unknown[id] = err
+	}
+}
+
+// checkKnows refuses a piece that could neither be sent nor be left out.
+func (o *overtaken) checkKnows(piece *batch.Part) error {
+	for i := 0; len(o.unknown) > 0 && i < piece.Len(); i++ {
+		if id := piece.ID(i); o.unknown[id] != nil && o.versions[id] == 0 {
+			return fmt.Errorf("a later batch that failed may have published id %d, so publish the rows' current values again: %w", id, o.unknown[id])
+		}
+	}
+	return nil
+}
+
 // notePublished passes over the rows that a full origin has refused, and over an answer that is damaged.
-func (o *overtaken) notePublished(later overtaker) {
-	whole := batch.Part{Batch: batch.Batch{IDs: later.ids}, Rows: make([]int, len(later.ids))}
+func (o *overtaken) notePublished(ids []uint64, answer *freshetv1.PublishToGroupResponse) {
+	whole := batch.Part{Batch: batch.Batch{IDs: ids}, Rows: make([]int, len(ids))}
 	for i := range whole.Rows {
 		whole.Rows[i] = i
 	}
-	versions := make([]uint64, len(later.ids))
-	if whole.PlaceVersions(versions, later.part.answer) != nil {
+	versions := make([]uint64, len(ids))
+	if whole.PlaceVersions(versions, answer) != nil {
 		return
 	}
 	if o.versions == nil {
@@ -58,7 +84,7 @@ func (o *overtaken) notePublished(later overtaker) {
 	}
 	for i, version := range versions {
 		if version != batch.Refused {
-			o.versions[later.ids[i]] = version
+			o.versions[ids[i]] = version
 		}
 	}
 }

@@ -1,6 +1,6 @@
 # Second tries against tickets, and the order of batches
 
-A model that wrote none of them read the fixes for [1530](bugs/1530-handler-that-joins-a-worker.md), [1531](bugs/1531-tickets-lapse-under-overload.md) and [1532](bugs/1532-plain-publish-takes-a-copy-for-each-group.md), and tried them on real processes. No late write landed over an acknowledged one. It found [1610](bugs/1610-load-lands-over-a-batch-in-doubt.md), which is open: a load can land over a later batch whose answer was lost.
+A model that wrote none of them read the fixes for [1530](bugs/1530-handler-that-joins-a-worker.md), [1531](bugs/1531-tickets-lapse-under-overload.md) and [1532](bugs/1532-plain-publish-takes-a-copy-for-each-group.md), and tried them on real processes. No late write landed over an acknowledged one. It found [1610](bugs/1610-load-lands-over-a-batch-in-doubt.md), which has since been fixed: a load could land over a later batch whose answer was lost.
 
 ## Go's loads, with cancellations
 

@@ -632,7 +632,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1600: [One model's large layers kept another's tiny one out until it was refused](1600-a-slow-model-holds-up-a-fast-ones-layer.md)
 - 1601: [The audit took two put-backs for rows that a rescue had lost](1601-the-audit-took-a-put-back-for-a-loss.md)
 - 1602: [A slow model's layer takes the room that a fast model's needs](1602-a-slow-transfer-takes-a-fast-models-room.md)
-- 1610: [A load lands over a later batch whose answer was lost](1610-load-lands-over-a-batch-in-doubt.md) (open)
+- 1610: [A load lands over a later batch whose answer was lost](1610-load-lands-over-a-batch-in-doubt.md)
 - 1620: [A ranker never left an imported release that had been retired](1620-ranker-never-leaves-a-retired-import.md)
 - 1621: [A load in eval mode spoiled a fixed weight](1621-load-in-eval-spoils-a-fixed-weight.md)
 - 1622: [More updates of a cast buffer were undone](1622-more-updates-of-a-cast-buffer-undone.md) (fixed in part)

@@ -44,6 +44,10 @@ class Answer:
         self._held_until = -math.inf
         #: The lane that its part was pushed to.
         self.lane: Lane | None = None
+        #: Whether an earlier batch must know if its part has landed. See order.py.
+        self.is_watched = False
+        #: If such a part has failed in doubt: the answer to the inquiry that finds out, or to the repeat after it.
+        self.inquiry: Answer | None = None
 
     def overdue(self) -> TimeoutError:
         text = "the origin has not acknowledged in time: `freshet status` may say why"
@@ -170,12 +174,39 @@ class _Cancellation(Part):
         return None
 
 
+class NeverLandedError(FreshetError):
+    """The outcome of an inquiry whose part has not landed, and never will."""
+
+
+class _Inquiry(_Cancellation):
+    """Finds out whether a part has landed. It keeps the part's place in the window, so the origin cannot forget that.
+
+    The part cannot simply go again, since its caller has been told that it failed. But if the origin says that the
+    sequence was used for other rows, the part has landed. A repeat then changes nothing, and gets the rows' versions.
+    """
+
+    def __init__(self, part: Part) -> None:
+        assert part.rows
+        super().__init__(part)
+        self.repeat = Part(part.stamp, part.rows.detached(), math.inf)
+        self.repeat.sequence, self.repeat.offset, self.repeat.was_sent = part.sequence, part.offset, True
+        part.answer.inquiry = self.repeat.answer
+
+    def found_nothing(self) -> None:
+        self.repeat.answer.set_exception(NeverLandedError())
+
+
+def _successor(part: Part) -> list[Part]:
+    """What takes the place of a part that fails, if anything does."""
+    return [_Inquiry(part)] if part.answer.is_watched and part.expired_at > -math.inf else []
+
+
 class Passage(Protocol):
     """Decides, under a lane's lock, when a part may enter and with which rows. See order.py."""
 
     def is_clear(self) -> bool: ...
 
-    def enter(self, part: Part) -> None: ...
+    def enter(self, part: Part) -> Exception | None: ...
 
 
 def versions_in(answer: PublishToGroupResponse, count: int) -> NDArray[np.uint64]:
@@ -235,11 +266,9 @@ class Lane:
                 self._changed.wait(seconds_until(min([part.deadline, *expiries])))
             if self._closed:
                 part.answer.set_exception(FreshetError("the publisher is closed"))
-            elif reason := part.unwanted():  # Under the lock, so no part that was withdrawn follows a later one.
-                part.answer.set_exception(reason)
+            elif reason := part.unwanted() or (passage.enter(part) if passage else None):
+                part.answer.set_exception(reason)  # Under the lock, so no part that was withdrawn follows a later one.
             else:
-                if passage:
-                    passage.enter(part)
                 if part.rows:
                     assert part.stamp is not None
                     self._sequence += 1
@@ -348,7 +377,9 @@ class Lane:
 
     def _drop(self, at: int, reason: Exception) -> None:
         part = self._parts[at]
-        self._parts[at : at + 1] = [_Cancellation(part)] if part.was_sent and part.withdrawn else []
+        self._parts[at : at + 1] = _successor(part) or (
+            [_Cancellation(part)] if part.was_sent and part.withdrawn else []
+        )
         if part.withdrawn:  # settle waits for its cancellation
             part.answer.set_exception(reason)
         else:
@@ -403,7 +434,7 @@ class Lane:
         with self._changed:
             if call is not self.call:
                 return
-            waiting = len(self._parts)
+            oldest = self._parts[:1]
             if error:
                 self._take_error(error)
             now = time.monotonic()
@@ -414,7 +445,7 @@ class Lane:
             overloaded = error is not None and error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
             # A leader has waited for its log before it says this, and expects the part again at once.
             overtaken = error is not None and _is_overtaken(error)
-            has_progressed = len(self._parts) < waiting  # A part has its refusal.
+            has_progressed = self._parts[:1] != oldest  # A part has its refusal.
             self._retry_at = (
                 now if overtaken or has_progressed else now + self._backoff.pause(now, overloaded=overloaded)
             )
@@ -495,6 +526,8 @@ class Lane:
                 return False
             part = self._parts.pop(0)
             part.answer.set_result(answer)
+            if isinstance(part, _Inquiry):
+                part.found_nothing()
             self.unavailable = None
             self._sent -= 1
             now = time.monotonic()
@@ -522,9 +555,23 @@ class Lane:
                 if isinstance(refusal, FencedError):
                     part.expired_at = -math.inf  # Any other copy is fenced too.
                     self._fenced = True
-                self._fail(self._parts.pop(0), refusal)
+                self._parts[:1] = _after_refusal(part, error.code(), refusal)
+                self._fail(part, refusal)
                 self._sent = max(self._sent - 1, 0)
                 self._changed.notify_all()
+
+
+def _after_refusal(part: Part, code: grpc.StatusCode, refusal: FreshetError) -> list[Part]:
+    """What takes the place of a part that has been refused, if anything does."""
+    if not isinstance(part, _Inquiry):
+        return _successor(part)
+    if code == grpc.StatusCode.ALREADY_EXISTS:
+        return [part.repeat]
+    if code == grpc.StatusCode.OUT_OF_RANGE:
+        part.found_nothing()
+    else:
+        part.repeat.answer.set_exception(refusal)
+    return []
 
 
 def _refusal(error: grpc.RpcError) -> FreshetError:

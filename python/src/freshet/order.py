@@ -4,8 +4,8 @@ A lane keeps its parts in order, but a large or paced batch enters its lanes bit
 land over a batch that began later, each batch takes a place among those of its table before any work is done on it.
 
 - A batch waits until the earlier ones have been queued, unless they give way.
-- One that gives way leaves out the rows that a later batch has published meanwhile. It sends those for which the later
-  batch has failed.
+- One that gives way leaves out the rows that a later batch has published meanwhile. It sends those that are known not
+  to have landed. If a later batch has failed for want of an answer, its lane asks the origin.
 
 A load gives way, since it may take hours. So does a batch that is interrupted by a handler which publishes. A handler
 may also wait for another thread's batch, so none waits for long on work that only the main thread can finish.
@@ -23,7 +23,8 @@ from numpy.typing import NDArray
 
 from freshet.arrays import Ids, Positions
 from freshet.batch import Batch
-from freshet.lane import Answer, Part, versions_in
+from freshet.errors import FreshetError
+from freshet.lane import Answer, NeverLandedError, Part, versions_in
 
 #: How long a batch waits for one that a signal's handler may be holding up, unless that is over half of its time.
 _PATIENCE = 0.5
@@ -101,17 +102,22 @@ class Passage:
         later = self._place._overtaken.get(self._group)
         return later is None or not later.leaves_open(self._batch.ids[self._rows])
 
-    def enter(self, part: Part) -> None:
+    def enter(self, part: Part) -> Exception | None:
+        """Returns an error if one of the part's rows can neither be sent nor be left out."""
         later, earlier = self._place._overtaken.get(self._group), self._place._earlier
         if later is None and not earlier:
-            return
+            return None
         ids = self._batch.ids[self._rows]
+        if later is not None and (error := later.doubt_about(ids)):
+            return error
         if later is not None and (replaced := later.versions_of(ids)).any():
             kept = np.flatnonzero(replaced == 0)
             part.leave_out(replaced, self._batch.pack_rows(self._rows[kept]))
             ids = ids[kept]
         for other in earlier:
             other._overtaken.setdefault(self._group, _Overtaken()).note(ids, part.answer)
+            part.answer.is_watched |= not other._is_released
+        return None
 
 
 class _Overtaken:
@@ -122,6 +128,8 @@ class _Overtaken:
         self._pending: list[tuple[Ids, Answer]] = []
         #: By id, the versions of the rows that they have published.
         self._versions: dict[int, int] = {}
+        #: The ids of their parts of which the origin would not say whether they have landed, each with its refusal.
+        self._unknown: list[tuple[Ids, Exception]] = []
 
     def note(self, ids: Ids, answer: Answer) -> None:
         self._settle()
@@ -130,6 +138,14 @@ class _Overtaken:
     def versions_of(self, ids: Ids) -> NDArray[np.uint64]:
         """It has 0 for a row that no later batch has published."""
         return np.array([self._versions.get(each, 0) for each in ids.tolist()], np.uint64)
+
+    def doubt_about(self, ids: Ids) -> Exception | None:
+        for theirs, refusal in self._unknown:
+            if not self.versions_of(np.intersect1d(ids, theirs)).all():
+                text = "a later batch that failed may have published some of these rows"
+                error = FreshetError(f"{text}, so publish their current values again: {refusal}")
+                return error if type(refusal) is FreshetError else refusal
+        return None
 
     def leaves_open(self, ids: Ids) -> bool:
         """Whether a pending part has one of the ids that no later batch has published yet."""
@@ -141,10 +157,13 @@ class _Overtaken:
 
     def _settle(self) -> None:
         pending, self._pending = self._pending, []
-        for ids, answer in pending:
+        for ids, first in pending:
+            answer = first.inquiry or first
             if answer.is_acknowledged():
                 versions = versions_in(answer.result(0), len(ids))
                 is_taken = versions != 0  # A full origin may have refused some.
                 self._versions.update(zip(ids[is_taken].tolist(), versions[is_taken].tolist(), strict=True))
             elif not answer.has_failed():
-                self._pending.append((ids, answer))
+                self._pending.append((ids, first))
+            elif first.inquiry and (error := answer.exception(0)) and not isinstance(error, NeverLandedError):
+                self._unknown.append((ids, error))

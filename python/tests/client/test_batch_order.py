@@ -11,6 +11,7 @@ import pytest
 
 import freshet.publisher
 from freshet import GuardError, Publisher
+from freshet.lane import Lane
 from freshet.local import Cluster
 
 IDS = np.arange(1000)
@@ -60,6 +61,36 @@ def test_a_load_leaves_out_what_later_batches_have_published_and_sends_what_they
     assert values_at_the_origin(publisher) == [None] * 100 + [2] * 700 + [3] * 200
     assert versions.all()
     assert np.array_equal(versions[800:], later[1].wait())
+
+
+@pytest.mark.parametrize("is_load", [True, False], ids=["load", "slow main thread"])
+@pytest.mark.parametrize("lost", ["answer", "request"])
+def test_the_origin_is_asked_whether_a_later_batch_that_timed_out_has_landed(publisher, monkeypatch, lost, is_load):
+    publisher.publish("users", IDS, rows(IDS, 1))
+    send = Lane.next_request
+
+    def time_out_on_another_thread():
+        with pytest.MonkeyPatch.context() as cut, ThreadPoolExecutor() as pool:
+            if lost == "answer":
+                cut.setattr(Lane, "take_answer", lambda *_: None)
+            else:
+                cut.setattr(Lane, "next_request", lambda *arguments: send(*arguments) and None)
+            pool.submit(publisher.submit, "users", IDS[500:], rows(IDS[500:], 3)).result()
+            parts = [part for lane in publisher._lanes for part in lane._parts]
+            while not all(part.was_sent for part in parts) or (
+                lost == "answer" and values_at_the_origin(publisher)[500:] != [3] * 500
+            ):
+                time.sleep(0.01)
+            for part in parts:
+                part.deadline = 0
+        for lane in publisher._lanes:
+            lane.end_call(lane.call)
+        assert parts
+        assert all(part.answer.has_failed() for part in parts)
+
+    hold_the_first_rounding(monkeypatch, time_out_on_another_thread)
+    assert publisher.publish("users", IDS, rows(IDS, 2), bulk=is_load).all()
+    assert values_at_the_origin(publisher) == [2] * 500 + [3 if lost == "answer" else 2] * 500
 
 
 def test_a_batch_waits_for_an_earlier_one_of_its_table_and_for_no_other(publisher, monkeypatch):
