@@ -390,6 +390,7 @@ func (l *lane) Take(received leader.Answer) error {
 	sequence := answer.GetSequence()
 	if err != nil {
 		l.hearLateRefusal(received)
+		l.hearFullGroup(err)
 		err = leader.RetryIfBroken(err)
 		if leader.Transient(err) {
 			return err

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/larkfeed/freshet/internal/network/leader"
 )
 
@@ -18,6 +21,8 @@ const (
 	laneBytes     = 16 << 20
 	// leastWindow keeps a group busy while an answer is on its way.
 	leastWindow = 2
+	// refusedWindow is for a leader that has refused a part for lack of room.
+	refusedWindow = 1
 	// firstWindow is for a leader that has yet to answer. A large one could expire whole, and teach nothing.
 	firstWindow = 4
 	// longestFlight is for how long a window's parts should be in flight. It is far below laneTimeout, and above any usual round trip.
@@ -52,6 +57,14 @@ func paceShownBy(p *part, roundTrip time.Duration) pace {
 func (l *lane) learn(shown pace, took time.Duration) {
 	shown.roundTrip = min(shown.roundTrip, mostSlowdown*l.parts[0].tripBefore)
 	l.pace, l.lastTrip = shown, took
+}
+
+// hearFullGroup narrows the window if the leader had no room, since all that is sent behind a refused part is sent in vain.
+// The next acknowledgement widens it again.
+func (l *lane) hearFullGroup(refusal error) {
+	if status.Code(refusal) == codes.ResourceExhausted {
+		l.change(func() { l.pace.window = refusedWindow })
+	}
 }
 
 // hasRoom reports whether a new part would be within the largest window.

@@ -100,3 +100,16 @@ func TestOnlyAnExpiryShrinksTheWindowAndNotAnotherWriter(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupWithNoRoomIsSentOnePartAtATime(t *testing.T) {
+	l := &lane{leaderClock: &leader.Clock{}, pace: pace{window: laneSequences}}
+	for range 10 {
+		pushEmpty(t.Context(), l)
+	}
+	if err := l.Take(leader.Answer{Err: status.Error(codes.ResourceExhausted, "no room")}); !leader.Transient(err) {
+		t.Fatal(err)
+	}
+	if first, second := l.Next(), l.Next(); first.GetStamp().GetSequence() != 1 || second != nil {
+		t.Errorf("it sent %v, and then %v", first, second)
+	}
+}

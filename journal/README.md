@@ -93,6 +93,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A sick origin node judges itself](a-sick-origin-node.md)
 - [A slow origin machine](a-slow-origin-machine.md)
 - [A slow node delays only its own rows](queues-for-each-node.md)
+- [Each group has its own room in the intake](a-room-for-each-group.md)
 - [An overtaken row never lands](late-writes.md), which tickets replaced
 - [Writers that share a row are ordered by tickets](tickets.md)
 - [Tries against tickets, and the order of batches](tries-against-tickets-and-batch-order.md)

@@ -443,6 +443,8 @@ class Lane:
             elif call and call.stream.stalled:  # Another lane found that, on a path that is slow for all.
                 self._stall_timeout = max(self._stall_timeout, 2 * (now - self._owed_since))
             overloaded = error is not None and error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
+            if overloaded:  # The next acknowledgement widens it again.
+                self._pace = window.Pace(window.REFUSED_WINDOW, self._pace.round_trip)
             # A leader has waited for its log before it says this, and expects the part again at once.
             overtaken = error is not None and _is_overtaken(error)
             has_progressed = self._parts[:1] != oldest  # A part has its refusal.

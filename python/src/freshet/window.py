@@ -17,6 +17,8 @@ OVERFLOW_BYTES = 64 << 20
 PART_OVERHEAD = 2 << 10
 #: Keeps a group busy while an answer is on its way.
 LEAST_WINDOW = 2
+#: For a leader that has refused a part for lack of room. All that is sent behind such a part is sent in vain.
+REFUSED_WINDOW = 1
 #: For a leader that has yet to answer. A large window could expire whole, and teach nothing.
 FIRST_WINDOW = 4
 #: For how many seconds a window's parts should be in flight: far below their expiry, and above any usual round trip.

@@ -12,6 +12,7 @@ import pytest
 from freshet import Publisher
 from freshet.batch import new_stamp
 from freshet.lane import Lane, Part
+from freshet.node_stream import CallError
 from freshet.packed_rows import PackedRows
 from freshet.v1.publish_pb2 import ClockReading
 from freshet.window import FIRST_WINDOW, LEAST_WINDOW, SEQUENCES, Pace, Turn
@@ -117,3 +118,15 @@ def test_the_first_lane_decides_for_all_whether_a_batch_is_too_late(hours_to_ans
         lane._pace = Pace(round_trip=3600 * hours)
         assert lane.next_request(call)
         assert [part.was_sent for part in parts] == [hours_to_answer[0] < 1, hours_to_answer[0] > 1]
+
+
+def test_a_group_with_no_room_is_sent_one_part_at_a_time():
+    lane, call = Lane(0, lambda: None), Mock(number=1)
+    lane.begin_call(call)
+    for _ in range(3):
+        lane.push(Part(new_stamp("trainer", 1), PackedRows.of("users"), math.inf))
+        assert lane.next_request(call)
+    lane.end_call(call, CallError(grpc.StatusCode.RESOURCE_EXHAUSTED, "no room"))
+    lane.begin_call(call)
+    assert lane.next_request(call)
+    assert not lane.next_request(call)
