@@ -2,6 +2,7 @@ package group
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -29,6 +30,7 @@ func (m *member) propose(now time.Duration, entry []byte, done func(uint64, erro
 	if !m.nameTerm(now) || m.raft.Propose(entry) != nil {
 		return fmt.Errorf("%w: it is changing leader, or its members are slow", ErrBusy)
 	}
+	m.leadership.noteProposal(now, len(entry)+entryOverhead)
 	if done != nil {
 		m.leadership.proposals = append(m.leadership.proposals, proposal{m.last.Index + 1, now, done})
 	}
@@ -67,11 +69,35 @@ func (m *member) resting() bool {
 	return bytes < restingBytes
 }
 
+// applyCommitted stops at entries that must first be read from the disk.
 func (m *member) applyCommitted(now time.Duration) {
-	for _, message := range m.committed {
+	for len(m.committed) > 0 {
+		message := m.committed[0]
+		if slices.ContainsFunc(message.Entries, isPlaceholder) {
+			m.readCommitted(message)
+			return
+		}
+		m.committed = m.committed[1:]
 		m.apply(now, message)
 	}
 	m.committed = nil
+}
+
+// readCommitted reads the entries of the first of committed, unless they are being read.
+func (m *member) readCommitted(message *raftpb.Message) {
+	if m.beingRead == message {
+		return
+	}
+	m.beingRead = message
+	m.storage.read(ReadToApplyLane, message.Entries, func(now time.Duration, read []*raftpb.Entry) {
+		if m.beingRead != message { // Raft has been stopped
+			return
+		}
+		m.beingRead, message.Entries = nil, read
+		m.applyCommitted(now)
+		m.confirmations.deliver()
+		m.drive(now)
+	})
 }
 
 // apply passes committed entries to the machine's lane. Memberships take effect here and now.

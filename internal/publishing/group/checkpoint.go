@@ -11,6 +11,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/publishing/wal"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
+	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
 const (
@@ -59,6 +60,8 @@ type cycles struct {
 	grown   int64
 	// kept is what was logged between the last two cycles, which only the next one deletes.
 	kept int64
+	// toSave is about the bytes of the checkpoints that the cycle has yet to finish.
+	toSave int64
 	// freeAfter is the room that the disk had at the end of the last cycle.
 	freeAfter int64
 	// free is the room as last measured, which it is after each write to the log. unwritten is the bytes of entries that wait for a write.
@@ -162,8 +165,12 @@ func (n *Node) affordsLongLog() bool {
 }
 
 func (n *Node) continueCycle(next int, keep uint64) {
+	n.cycles.toSave = 0
 	for ; n.cycles.saved && next < len(n.groups); next++ {
 		if m := n.groups[next].member; m != nil && !m.saving && m.handed.Index > m.saved {
+			for _, g := range n.groups[next:] {
+				n.cycles.toSave += g.condition.leastImageBytes()
+			}
 			m.saveCheckpoint(func() { n.continueCycle(next+1, keep) })
 			return
 		}
@@ -184,21 +191,25 @@ func (n *Node) continueCycle(next int, keep uint64) {
 	}
 	// A bootstrap record that made some of those segments needless may still be on its way to the disk.
 	n.write(nil, func(time.Duration, []wal.Entry) {
-		var free int64
-		var unknown error
-		n.run(CheckpointLane, func(time.Duration) error {
-			err := trim(n.log, needed)
-			free, unknown = n.options.Folder.Free()
-			return err
-		}, func(now time.Duration) {
-			n.cycles.running, n.cycles.urgent, n.cycles.freeAfter = false, false, free
-			if unknown == nil {
-				n.cycles.free = free
-			}
-			if n.cycles.saved {
-				n.cycles.ended = now
-			}
-		})
+		n.afterReads(func(time.Duration) { n.endCycle(func() error { return trim(n.log, needed) }) })
+	})
+}
+
+func (n *Node) endCycle(trim func() error) {
+	var free int64
+	var unknown error
+	n.run(CheckpointLane, func(time.Duration) error {
+		err := trim()
+		free, unknown = n.options.Folder.Free()
+		return err
+	}, func(now time.Duration) {
+		n.cycles.running, n.cycles.urgent, n.cycles.freeAfter = false, false, free
+		if unknown == nil {
+			n.cycles.free = free
+		}
+		if n.cycles.saved {
+			n.cycles.ended = now
+		}
 	})
 }
 
@@ -269,7 +280,7 @@ func (m *member) saveCheckpoint(then func()) {
 	m.freeze(func(image Image, save func(io.Writer) error) {
 		var err error
 		m.node.run(CheckpointLane, func(time.Duration) error {
-			err = checkpoint.Write(m.node.options.Folder, name, name, save)
+			err = m.inBulk(func(folder disk.FS) error { return checkpoint.Write(folder, name, name, save) })
 			if err == nil {
 				image.Saved()
 			}
@@ -289,13 +300,13 @@ func (m *member) saveCheckpoint(then func()) {
 }
 
 // loadCheckpoint runs on the machine's lane. It leaves alone the checkpoint of another id.
-func (g *group) loadCheckpoint(now time.Duration, id uint64) (imageHeader, error) {
-	return g.loadCheckpointIf(now, func(member uint64) bool { return member == id })
+func (g *group) loadCheckpoint(now time.Duration, folder disk.FS, id uint64) (imageHeader, error) {
+	return g.loadCheckpointIf(now, folder, func(member uint64) bool { return member == id })
 }
 
-func (g *group) loadCheckpointIf(now time.Duration, wanted func(member uint64) bool) (header imageHeader, err error) {
+func (g *group) loadCheckpointIf(now time.Duration, folder disk.FS, wanted func(member uint64) bool) (header imageHeader, err error) {
 	name := g.checkpointName()
-	err = checkpoint.Read(g.node.options.Folder, name, name, func(r io.Reader) (err error) {
+	err = checkpoint.Read(folder, name, name, func(r io.Reader) (err error) {
 		header, err = readImageHeader(r)
 		if err != nil || !wanted(header.Member) {
 			return err

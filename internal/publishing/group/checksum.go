@@ -107,7 +107,7 @@ func fromDisk(e wal.Entry, data []byte) []byte {
 
 func isDamaged(e *raftpb.Entry) bool {
 	_, intact := VerifyChecksum(e.Data)
-	return !intact
+	return !intact || isPlaceholder(e)
 }
 
 var errDamagedEntry = errors.New("an entry was damaged in memory: check this machine's memory")

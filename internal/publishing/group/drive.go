@@ -2,6 +2,7 @@ package group
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,6 +12,7 @@ import (
 
 func (m *member) receive(now time.Duration, from string, envelope Message) {
 	message := envelope.raft
+	m.notePacing(now, from, envelope)
 	if m.phase != running || m.admission == silent || m.node.cycles.urgent || message.GetTo() != m.id {
 		return
 	}
@@ -22,6 +24,9 @@ func (m *member) receive(now time.Duration, from string, envelope Message) {
 		return
 	}
 	m.restartTerms.noteVote(message)
+	if l := m.leadership; l != nil && message.GetTerm() == l.term {
+		l.hear(now, envelope)
+	}
 	m.step(message)
 	m.election.heed(now, message)
 	if message.GetType() == raftpb.MsgHeartbeatResp && m.established() {
@@ -76,6 +81,7 @@ func (m *member) screen(now time.Duration, from string, message *raftpb.Message)
 		return m.established() // or Raft would queue it without limit
 	case raftpb.MsgSnap:
 		if offered := message.GetSnapshot().GetMetadata().GetIndex(); current && offered > m.hard.Commit {
+			m.offeredAt = now
 			m.fetch(now, from, offered)
 			return false
 		}
@@ -110,13 +116,13 @@ func (m *member) drive(now time.Duration) {
 			case m.mustWaitForDisk(message):
 				afterSync = append(afterSync, message)
 			default:
-				m.deliver(message)
+				m.deliver(now, message)
 			}
 		}
 		if write != nil || len(afterSync) > 0 && m.unsynced > 0 {
 			m.persist(write, m.deliverLater(afterSync))
 		} else {
-			m.deliver(afterSync...)
+			m.deliver(now, afterSync...)
 		}
 		if toApply != nil {
 			m.committed = append(m.committed, toApply)
@@ -143,34 +149,48 @@ func (m *member) deliverLater(messages []*raftpb.Message) func(now time.Duration
 	owed := m.raft
 	return func(now time.Duration) {
 		if m.raft == owed {
-			m.deliver(messages...)
+			m.deliver(now, messages...)
 			m.drive(now)
 		}
 	}
 }
 
-func (m *member) deliver(messages ...*raftpb.Message) {
+func (m *member) deliver(now time.Duration, messages ...*raftpb.Message) {
 	for _, message := range messages {
+		l := m.leadership
+		leads := l != nil && l.term == message.GetTerm()
 		switch kind := message.GetType(); {
 		case message.GetTo() == m.id:
 			m.step(message)
-			continue
 		case m.admission == silent, (kind == raftpb.MsgPreVote || kind == raftpb.MsgVote) && !m.electable(message):
-			continue
-		case m.storage.resendsDamagedEntry(message):
-			m.log.Error("found a damaged entry in memory, and will read it from the log again: check this machine's memory")
-			m.storage.evict(len(m.storage.cache))
-			continue
-		case kind == raftpb.MsgHeartbeat:
-			m.nameCommitted(message)
-		case kind == raftpb.MsgApp && m.leadership != nil:
-			m.leadership.emptyRepeatedProbe(message)
+		case leads && kind == raftpb.MsgApp:
+			l.emptyRepeatedProbe(message)
+			l.stream(now, message.GetTo()).take(now, message)
+		case leads && (kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap):
+			m.transmit(message, l.stream(now, message.GetTo()).report(now, message))
+		case kind == raftpb.MsgHeartbeatResp:
+			m.transmit(message, m.node.giveWay.report())
+		case kind == raftpb.MsgApp && slices.ContainsFunc(message.Entries, isPlaceholder): // of a leadership that has ended
+		default:
+			m.transmit(message, pacing{})
 		}
-		m.restartTerms.markRestart(message)
-		m.sums.sign(message)
-		if to, ok := m.nodeOf(message.GetTo()); ok {
-			m.node.send(to, Message{Group: m.number, era: m.membership.Era, raft: message})
-		}
+	}
+}
+
+// transmit sends one of Raft's messages to another node.
+func (m *member) transmit(message *raftpb.Message, p pacing) {
+	if m.storage.resendsDamagedEntry(message) {
+		m.log.Error("found a damaged entry in memory, and will read it from the log again: check this machine's memory")
+		m.storage.evict(len(m.storage.cache))
+		return
+	}
+	if message.GetType() == raftpb.MsgHeartbeat {
+		m.nameCommitted(message)
+	}
+	m.restartTerms.markRestart(message)
+	m.sums.sign(message)
+	if to, ok := m.nodeOf(message.GetTo()); ok {
+		m.node.send(to, Message{Group: m.number, era: m.membership.Era, raft: message, pacing: p})
 	}
 }
 

@@ -79,7 +79,7 @@ func (e *election) follow(now time.Duration) {
 	if m.leader != raft.None && now-e.heardAt > leaderSilence {
 		_ = m.raft.ForgetLeader() // cannot fail
 	}
-	// At each call Raft would read from the disk all that is still to be replayed, under the node's lock.
+	// At each call Raft would go through all that is still to be replayed, under the node's lock.
 	if now >= e.campaignAt && m.last.compare(m.floor) >= 0 && !m.farFromApplied() {
 		_ = m.raft.Campaign() // cannot fail; it starts with a pre-vote, which disturbs nobody
 		e.campaignAt = now + seatStagger + time.Duration(m.node.options.Random.Int64N(int64(seatStagger)))

@@ -118,7 +118,7 @@ func (g *group) recover(log map[int]*wal.Group, damagedLog bool) {
 	var saved imageHeader
 	var failure error
 	g.node.run(Lane(g.number), func(now time.Duration) error {
-		saved, failure = g.loadCheckpointIf(now, func(member uint64) bool { return stored == nil || member == c.ID })
+		saved, failure = g.loadCheckpointIf(now, g.node.options.Folder, func(member uint64) bool { return stored == nil || member == c.ID })
 		if errors.Is(failure, fs.ErrNotExist) || errors.Is(failure, disk.ErrDamaged) {
 			return nil
 		}

@@ -23,6 +23,10 @@ type leadership struct {
 	term      uint64
 	began     time.Duration
 	proposals []proposal
+	// proposedAt is when it last took one.
+	proposedAt time.Duration
+	// streams has one for each other member that it has sent to or heard from.
+	streams []*stream
 	// ticksOwed and heldRequests wait for the next beat; see beat.go.
 	ticksOwed    int
 	heldRequests []*raftpb.Message
@@ -42,6 +46,8 @@ type leadership struct {
 	furthestAt time.Duration
 	// fitAt is the last tick at which the node was fit to lead, and transferUntil when its last handover times out.
 	fitAt, transferUntil time.Duration
+	// heir is the member that the last handover was to.
+	heir uint64
 	// aloneAt is the last tick at which every other voter that answered was unfit too, or behind.
 	aloneAt time.Duration
 	// awaitHeirUntil is the end of the last stretch in which it held proposals back for a member that was behind.
@@ -98,6 +104,7 @@ func (l *leadership) lead(now time.Duration) {
 			m.raft.ReportSnapshot(id, raft.SnapshotFailure) // so that the offer is repeated until it is needless
 		}
 	}
+	l.tickStreams(now)
 	l.promote()
 	if !m.unfit() {
 		l.fitAt = now
@@ -191,7 +198,7 @@ func (l *leadership) wouldLeadBetter(now time.Duration, a *answer, place int) bo
 }
 
 func (l *leadership) transfer(now time.Duration, to uint64) {
-	l.transferUntil = now + 2*quorumTicks*TickEvery
+	l.transferUntil, l.heir = now+2*quorumTicks*TickEvery, to
 	l.member.raft.TransferLeader(to)
 }
 

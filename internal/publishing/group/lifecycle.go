@@ -63,7 +63,8 @@ func (g *group) newMember(c bootstrap, log *storage, hard wal.State) *member {
 func (m *member) stop(next phase) {
 	m.abdicate()
 	m.failRequests()
-	m.raft, m.leader, m.committed = nil, raft.None, nil
+	m.raft, m.leader, m.committed, m.beingRead = nil, raft.None, nil, nil
+	m.isHurried.Store(next == gone) // the machine is dropped only once a checkpoint has ended
 	m.phase = next
 }
 
@@ -102,7 +103,7 @@ func (m *member) start(now time.Duration) {
 		// One append travels while a member syncs another, and all that is proposed meanwhile
 		// shares the next. So the busier a group is, the less an entry costs.
 		// Those two bound the group's rate, and between busy machines they take up to a second: see journal/appends-in-flight.md.
-		MaxSizePerMsg: 8 << 20, MaxInflightMsgs: 2,
+		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: 2,
 		MaxCommittedSizePerReady: 16 << 20, MaxUncommittedEntriesSize: 256 << 20,
 	})
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -37,6 +38,12 @@ type member struct {
 	generation int
 	// fetchAt is the earliest time for its next snapshot.
 	fetchAt time.Duration
+	// need is what its leader last said of it, and sparedAt when it last said that the group does not wait for it.
+	need     need
+	sparedAt time.Duration
+	// offeredAt is when it was last offered a snapshot. isHurried is read by its bulk work; see bulk.go.
+	offeredAt time.Duration
+	isHurried atomic.Bool
 
 	// raft is nil unless the member is running. leader is whom it follows, or its own id, or raft.None.
 	raft    *raft.RawNode
@@ -53,6 +60,8 @@ type member struct {
 	sums    sums
 	// committed is what Raft has given out to be applied, and is not yet handed on.
 	committed []*raftpb.Message
+	// beingRead is the first of those, while its entries are read from the disk.
+	beingRead *raftpb.Message
 	// handed is the last entry passed to the machine's lane, and membership is as of that entry.
 	handed     position
 	membership membership

@@ -19,6 +19,7 @@ type Message struct {
 	Group    int
 	era      uint64
 	raft     *raftpb.Message
+	pacing   pacing
 	question *question
 	answer   *answer
 	// damaged says that Decode found an entry that fails its checksum.
@@ -108,7 +109,29 @@ const (
 	kindAnswer
 )
 
-const envelopeBytes = 1 + 4 + 8
+const (
+	envelopeBytes = 1 + 4 + 8
+	pacingBytes   = 1 + 4 + 4 + 1
+)
+
+// appendTo writes | 1 byte: need | 4: trip, in microseconds | 4: rate | 1: isStrained |.
+func (p pacing) appendTo(dst []byte) []byte {
+	dst = binary.LittleEndian.AppendUint32(append(dst, byte(p.need)), uint32(min(p.trip, time.Hour).Microseconds()))
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(p.rate))
+	if p.isStrained {
+		return append(dst, 1)
+	}
+	return append(dst, 0)
+}
+
+func cutPacing(src []byte) (p pacing, rest []byte, err error) {
+	if len(src) < pacingBytes || need(src[0]) > spare {
+		return pacing{}, nil, errors.New("it has no pacing")
+	}
+	p.need, p.trip = need(src[0]), time.Duration(binary.LittleEndian.Uint32(src[1:]))*time.Microsecond
+	p.rate, p.isStrained = int(min(binary.LittleEndian.Uint32(src[5:]), mostRate)), src[9] != 0
+	return p, src[pacingBytes:], nil
+}
 
 var errMalformed = errors.New("malformed message")
 
@@ -128,7 +151,7 @@ func (m Message) Bulky() bool {
 func (m Message) Size() int {
 	size := 256
 	for _, e := range m.raft.GetEntries() {
-		size += entryOverhead + len(e.Data)
+		size += entrySize(e)
 	}
 	return size
 }
@@ -136,7 +159,7 @@ func (m Message) Size() int {
 // Encode returns the message in pieces, so that entries need no copying:
 //
 //	| 1 byte: kind | 4: group | 8: era | JSON of a question or an answer
-//	| 1 byte: kind | 4: group | 8: era | 4: length | Raft's message less its entries' data | for each entry: 4: length | data
+//	| 1 byte: kind | 4: group | 8: era | 10: pacing | 4: length | Raft's message less its entries' data | for each entry: 4: length | data
 func (m Message) Encode() [][]byte {
 	front := make([]byte, envelopeBytes, 128)
 	binary.LittleEndian.PutUint32(front[1:], uint32(m.Group))
@@ -159,11 +182,11 @@ func (m Message) Encode() [][]byte {
 		bare.Entries = append(bare.Entries, &raftpb.Entry{Term: e.Term, Index: e.Index, Type: e.Type})
 		pieces = append(pieces, binary.LittleEndian.AppendUint32(nil, uint32(len(e.Data))), e.Data)
 	}
-	front, err := proto.MarshalOptions{}.MarshalAppend(append(front, 0, 0, 0, 0), bare)
+	front, err := proto.MarshalOptions{}.MarshalAppend(append(m.pacing.appendTo(front), 0, 0, 0, 0), bare)
 	if err != nil {
 		panic(err) // it has no required fields and no strings
 	}
-	binary.LittleEndian.PutUint32(front[envelopeBytes:], uint32(len(front)-envelopeBytes-4))
+	binary.LittleEndian.PutUint32(front[envelopeBytes+pacingBytes:], uint32(len(front)-envelopeBytes-pacingBytes-4))
 	pieces[0] = front
 	return pieces
 }
@@ -182,7 +205,9 @@ func Decode(frame []byte) (m Message, err error) {
 		m.answer = &answer{}
 		err = json.Unmarshal(body, m.answer)
 	case kindRaft:
-		m.raft, err = decodeRaft(body)
+		if m.pacing, body, err = cutPacing(body); err == nil {
+			m.raft, err = decodeRaft(body)
+		}
 		m.damaged = hasDamagedEntry(m.raft)
 	default:
 		err = fmt.Errorf("unknown kind %d", frame[0])

@@ -31,6 +31,8 @@ type Node struct {
 	gathering bool
 	cycles    cycles
 	rhythm    rhythm
+	giveWay   giveWay
+	bulk      bulk
 	// queuedAt is the first tick that found queued not empty, and writingSince the same for the writes under way.
 	queuedAt, writingSince time.Duration
 	// fitness is what the node says of itself, and toldFitness what it has last said to each other node. See fitness.go.
@@ -50,6 +52,8 @@ type Node struct {
 	damagedLogInTheWay bool
 	// cacheShare is each member's part of Options.CacheBytes.
 	cacheShare int64
+	// blank is the data of all placeholders; see reads.go.
+	blank []byte
 	// err is final. Once it is set, nothing is sent, written or applied.
 	err error
 }
@@ -126,6 +130,7 @@ func (n *Node) Tick(now time.Duration) {
 	n.releaseDamagedLog()
 	n.maybeStartCycle(now)
 	n.dateWrites(now)
+	n.tickGiveWay(now)
 }
 
 // Together has the calls of the node that are made within it share one write to the log.
@@ -269,6 +274,7 @@ func (n *Node) flush() {
 		n.cycles.free = free
 		for _, q := range queued {
 			n.cycles.unwritten -= entryBytes(q.write)
+			n.giveWay.logged += entryBytes(q.write)
 			var entries []wal.Entry
 			if q.write != nil {
 				entries, stored = stored[0], stored[1:]

@@ -25,6 +25,8 @@
 //   - fitness.go: a node that has found itself sick gives up the groups that it leads.
 //   - compare.go: a member whose rows differ from the other two's gives them up.
 //   - reload.go: a member whose memory has damaged its rows loads them from its disk again.
+//   - stream.go, reads.go: appends wait until their entries have been read from the disk, on a lane.
+//   - need.go, giveway.go, bulk.go: a slow node first serves the groups that need it for a quorum.
 //   - checkpoint.go, snapshot.go: cutting the log, and catching up without it.
 //
 // A group survives the loss or rollback of any one disk at a time, on top of any
@@ -109,6 +111,8 @@ type World interface {
 	// rather than stall. It is called only from work.
 	// Of what can be recomputed, the snapshot has at most spareBytes.
 	Fetch(node string, group int, spareBytes int64) (io.ReadCloser, error)
+	// Pause returns after a while, or with an error if the node is stopping. It is called only from work.
+	Pause(span time.Duration) error
 	// Go runs work once the lane's earlier work is done, and then runs then, unless
 	// it is nil. then counts as a call of the Node. work may run beside such calls.
 	Go(lane Lane, work, then func(now time.Duration))
@@ -121,6 +125,9 @@ type Lane int
 const (
 	LogLane Lane = -1 - iota
 	CheckpointLane
+	// A member that lags must not hold up the reads of one that is applying its own log.
+	ReadToSendLane
+	ReadToApplyLane
 )
 
 // Machine is what a group replicates. Its methods are called on its lane.

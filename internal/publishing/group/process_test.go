@@ -256,6 +256,14 @@ func (p *process) Fetch(node string, number int, spareBytes int64) (io.ReadClose
 	return io.NopCloser(&sent), nil
 }
 
+// Pause lets the world run on, as Fetch does.
+func (p *process) Pause(span time.Duration) error {
+	if p.run(span); !p.alive() {
+		return errors.New("the process has ended")
+	}
+	return nil
+}
+
 // tracer counts a node's log lines, and puts them in the trace.
 type tracer struct {
 	*machine

@@ -24,7 +24,7 @@ func (m *member) reload(now time.Duration) {
 	var saved imageHeader
 	var failure error
 	m.node.run(Lane(m.number), func(now time.Duration) error {
-		saved, failure = m.loadCheckpoint(now, m.id)
+		saved, failure = m.loadCheckpoint(now, m.node.options.Folder, m.id)
 		if errors.Is(failure, fs.ErrNotExist) || errors.Is(failure, disk.ErrDamaged) {
 			return nil
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/fitness"
 	"github.com/larkfeed/freshet/internal/publishing/wal"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
+	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
 // fetchPause is the rest after a fetch that failed.
@@ -39,7 +40,7 @@ func (n *Node) Snapshot(group int, spareBytes int64, ready func(stream func(io.W
 // fetch takes up a leader's offer. The member leaves Raft, makes the snapshot its
 // checkpoint, and starts from it just as it would after a crash.
 func (m *member) fetch(now time.Duration, from string, offered uint64) {
-	if m.saving || now < m.fetchAt || !m.node.hasRoomToFetch() || !m.node.hasTimeToFetch() {
+	if m.saving || now < m.fetchAt || !m.node.hasRoomToFetch() || !m.hasTimeToFetch() {
 		return
 	}
 	m.log.Info("fetching a snapshot", "from", from, "have", m.hard.Commit, "need", offered)
@@ -48,14 +49,16 @@ func (m *member) fetch(now time.Duration, from string, offered uint64) {
 	own, spareBytes := m.proof.excerpt(), m.node.spareForFetch()
 	var header imageHeader
 	var failure error
-	m.node.run(Lane(m.number), func(now time.Duration) (err error) {
-		err = m.download(from, offered, own, spareBytes)
-		if errors.Is(err, errFetch) {
-			failure, err = err, nil
-		} else if err == nil {
-			header, err = m.loadCheckpoint(now, m.id)
-		}
-		return err
+	m.node.run(Lane(m.number), func(now time.Duration) error {
+		return m.inBulk(func(folder disk.FS) error {
+			err := m.download(folder, from, offered, own, spareBytes)
+			if errors.Is(err, errFetch) {
+				failure, err = err, nil
+			} else if err == nil {
+				header, err = m.loadCheckpoint(now, folder, m.id)
+			}
+			return err
+		})
 	}, func(time.Duration) {
 		m.node.write(nil, func(now time.Duration, _ []wal.Entry) {
 			m.saving = false
@@ -74,15 +77,22 @@ func (m *member) fetch(now time.Duration, from string, offered uint64) {
 	})
 }
 
-// hasTimeToFetch has a node that is unwell fetch one snapshot at a time. Several would each take so long
-// that their leaders' logs had moved on again, and would starve the groups that need this node for a quorum.
-func (n *Node) hasTimeToFetch() bool {
-	isWell := n.fitness == nil || n.fitness.State == fitness.Healthy && len(n.fitness.Shed) == 0
-	return isWell || !slices.ContainsFunc(n.groups, func(g *group) bool { return g.member != nil && g.member.phase == fetching })
+// hasTimeToFetch has a node that is unwell or gives way fetch one snapshot at a time, and a spare one only when it is not strained.
+// Several would each take so long that their leaders' logs had moved on again. A group that waits for the member goes first.
+func (m *member) hasTimeToFetch() bool {
+	n := m.node
+	isWell := n.giveWay.rate == 0 && (n.fitness == nil || n.fitness.State == fitness.Healthy && len(n.fitness.Shed) == 0)
+	switch {
+	case isWell || m.need == needed:
+		return true
+	case m.need == spare && n.giveWay.isStrained:
+		return false
+	}
+	return !slices.ContainsFunc(n.groups, func(g *group) bool { return g.member != nil && g.member.phase == fetching })
 }
 
 // download runs on the machine's lane.
-func (m *member) download(from string, offered uint64, own *excerpt, spareBytes int64) error {
+func (m *member) download(folder disk.FS, from string, offered uint64, own *excerpt, spareBytes int64) error {
 	stream, err := m.node.options.World.Fetch(from, m.number, spareBytes)
 	if err != nil {
 		return fmt.Errorf("%w from %s: %w", errFetch, from, err)
@@ -100,7 +110,7 @@ func (m *member) download(from string, offered uint64, own *excerpt, spareBytes 
 		}
 		header.Member, header.CopiedFrom = m.id, from
 		m.machine.Sync()
-		diskErr = checkpoint.Write(m.node.options.Folder, name, name, func(w io.Writer) error {
+		diskErr = checkpoint.Write(folder, name, name, func(w io.Writer) error {
 			if err := header.writeTo(w); err != nil {
 				return err
 			}

@@ -22,6 +22,8 @@ type Status struct {
 	Voters  int
 	// Incoming names the node that is being sent a copy, to take over a seat.
 	Incoming string
+	// Behind names, on a leader, the voters that are up and have lagged for over ten seconds. Their copies are not current.
+	Behind []string
 	// Waiting says why the node cannot play its part, and what to do. It is empty if it can.
 	Waiting string
 	// Unverified says that the member awaits a comparison of the rows that it loaded. It votes, but could feed no region.
@@ -73,6 +75,9 @@ func (n *Node) Status(now time.Duration) []Status {
 			s.Term, s.Applied, s.Last = m.hard.Term, m.handed.Index, m.last.Index
 			if m.leader != 0 && !s.Leading {
 				s.Follows, _ = m.nodeOf(m.leader)
+			}
+			if s.Leading {
+				s.Behind = m.leadership.behind(now)
 			}
 			s.Unverified = m.rowCheck.loaded && m.disagreeing == nil
 			s.Comparing = s.Leading && (g.auditWanted || g.condition.Digesting)

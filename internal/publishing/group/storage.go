@@ -12,6 +12,8 @@ import (
 // entryOverhead is roughly what an entry costs beside its data.
 const entryOverhead = 64
 
+func entrySize(e *raftpb.Entry) int { return len(e.Data) + entryOverhead }
+
 // storage is a member's durable entries, as Raft reads them. Only the newest keep
 // their data in memory, so the log can be long enough for a member to catch up from.
 type storage struct {
@@ -56,6 +58,7 @@ func (s *storage) record(index uint64) wal.Entry {
 	return s.entries[index-s.base.Index-1]
 }
 
+// Entries gives placeholders for those that have left the cache; see reads.go.
 func (s *storage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if low <= s.base.Index {
 		return nil, raft.ErrCompacted
@@ -71,21 +74,32 @@ func (s *storage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 		if bytes > maxBytes && index > low {
 			break
 		}
-		found = append(found, s.entry(i))
+		if e := s.cached(i); e != nil {
+			found = append(found, e)
+		} else {
+			found = append(found, s.node.placeholder(s.entries[i]))
+		}
 	}
 	return found, nil
 }
 
-func (s *storage) entry(i int) *raftpb.Entry {
+// cached returns nil if an entry has left the cache.
+func (s *storage) cached(i int) *raftpb.Entry {
 	if cached := i - (len(s.entries) - len(s.cache)); cached >= 0 {
 		return s.cache[cached]
 	}
+	return nil
+}
+
+// entry may read the disk while the node waits. It is only for a member that is being loaded or given up.
+func (s *storage) entry(i int) *raftpb.Entry {
+	if e := s.cached(i); e != nil {
+		return e
+	}
 	e := s.entries[i]
 	data, err := s.node.log.Read(e)
-	// Raft would panic at an error. A failed node sends and applies nothing, so
-	// the empty entry goes nowhere.
-	s.node.fail(err)
-	return &raftpb.Entry{Index: new(e.Index), Term: new(e.Term), Type: e.Type.Enum(), Data: fromDisk(e, data)}
+	s.node.fail(err) // a failed node sends and applies nothing, so the empty entry goes nowhere
+	return withData(e, fromDisk(e, data))
 }
 
 // Snapshot is only an offer: it says how far a member must be before the log is
@@ -128,8 +142,7 @@ func (s *storage) append(stored []wal.Entry, entries []*raftpb.Entry) {
 }
 
 // shareCache divides the cache among the groups in which the node has a member. In a large cluster those are few of all.
-// An entry that has left the cache is read from the disk while the whole node waits. So with
-// too small a share, one follower that lags by a moment holds up all of its leader's groups.
+// With too small a share, a follower that lags by a moment would be fed from the disk.
 func (n *Node) shareCache() {
 	var members int64
 	for _, g := range n.groups {

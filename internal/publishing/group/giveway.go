@@ -1,0 +1,132 @@
+package group
+
+// While appends that some group needs are slow to be acknowledged, a node has its other work *give way*: the appends that
+// no quorum waits for (need.go), and its snapshots and checkpoints (bulk.go). It goes by the time that leaders
+// measure, so it need not know whether its disk, its cores or its network card is the cause.
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// promptTrip is the longest that a needed append should take.
+	promptTrip = 300 * time.Millisecond
+	// adjustEvery has room for a heartbeat of every leader.
+	adjustEvery = 2 * beatEvery
+	// A node is strained for strainedFor after it has lowered its rate, and has no rate at all after waryFor.
+	strainedFor, waryFor = 3 * time.Second, 20 * time.Second
+	// leastRate and mostRate are in bytes a second, for one group.
+	leastRate, mostRate = 32 << 10, 1 << 30
+)
+
+// giveWay finds the rate of the work that can wait. It halves that while needed appends are late, and raises it otherwise.
+type giveWay struct {
+	// rate is for each group, in bytes a second. It is zero, for no limit, unless the node has been late within waryFor.
+	rate       int
+	isStrained bool
+	loweredAt  time.Duration
+	// logRate is the bytes a second that the node has lately logged.
+	logRate float64
+
+	// The rest is what has been seen since adjustedAt.
+	adjustedAt time.Duration
+	logged     int64
+	// trips has the longest that each node has reported as a leader, and neededTrip the longest of any that was not spare.
+	trips      map[string]time.Duration
+	neededTrip time.Duration
+	// ownWait is the longest that the log has taken over a write, while the node had entries of its own in it.
+	ownWait time.Duration
+}
+
+// hear is given what came with a heartbeat.
+func (w *giveWay) hear(leader string, report pacing) {
+	if report.trip == 0 {
+		return
+	}
+	if w.trips == nil {
+		w.trips = map[string]time.Duration{}
+	}
+	w.trips[leader] = max(w.trips[leader], report.trip)
+	if report.need != spare {
+		w.neededTrip = max(w.neededTrip, report.trip)
+	}
+}
+
+// delay is how late this node makes the groups that need it. A slow leader's appends are late at every follower,
+// so a delay counts only as far as most leaders see it.
+func (w *giveWay) delay(isLeading bool) time.Duration {
+	var usual time.Duration
+	if trips := slices.Sorted(maps.Values(w.trips)); len(trips) > 0 {
+		usual = trips[(len(trips)-1)/2]
+	}
+	if isLeading { // its own groups share its card and its cores
+		return max(usual, w.ownWait)
+	}
+	return min(usual, w.neededTrip)
+}
+
+func (w *giveWay) adjust(now time.Duration, members int, isLeading bool) {
+	elapsed := (now - w.adjustedAt).Seconds()
+	w.logRate += (float64(w.logged)/elapsed - w.logRate) * min(elapsed, 1)
+	switch delay, calm := w.delay(isLeading), now-w.loweredAt; {
+	case delay > promptTrip && (w.rate == 0 || calm > promptTrip): // the last step needs a trip to show
+		// A rate above what a group is using would limit nothing.
+		inUse := int(w.logRate) / max(members, 1)
+		if w.rate == 0 || w.rate > 2*inUse {
+			w.rate = inUse
+		}
+		w.rate, w.loweredAt = max(w.rate/2, leastRate), now
+	case w.rate == 0 || delay > promptTrip*2/3:
+	case calm > waryFor:
+		w.rate = 0
+	case calm > time.Second && delay < promptTrip/4:
+		w.rate = min(w.rate+w.rate/2, mostRate)
+	default:
+		w.rate = min(w.rate+w.rate/10, mostRate)
+	}
+	w.isStrained = w.rate > 0 && now-w.loweredAt < strainedFor
+	w.adjustedAt, w.logged, w.neededTrip, w.ownWait = now, 0, 0, 0
+	clear(w.trips)
+}
+
+// report returns what goes with the response to a heartbeat.
+func (w *giveWay) report() pacing { return pacing{rate: w.rate, isStrained: w.isStrained} }
+
+// notePacing is given each of Raft's messages in any phase, since a member that is fetching must know whether it is awaited.
+func (m *member) notePacing(now time.Duration, from string, envelope Message) {
+	message := envelope.raft
+	if kind := message.GetType(); kind != raftpb.MsgHeartbeat && kind != raftpb.MsgSnap || message.GetTo() != m.id || message.GetTerm() < m.hard.Term {
+		return
+	}
+	if m.need = envelope.pacing.need; m.need != needed {
+		m.sparedAt = now
+	}
+	if m.phase == running && m.admission != silent { // or else it answers nothing, however much time it has
+		m.node.giveWay.hear(from, envelope.pacing)
+	}
+}
+
+func (n *Node) tickGiveWay(now time.Duration) {
+	w := &n.giveWay
+	members, isLeading := 0, false
+	for _, g := range n.groups {
+		m := g.member
+		if m == nil {
+			continue
+		}
+		members++
+		isLeading = isLeading || m.leadership != nil && now-m.leadership.proposedAt < time.Second
+		if m.leadership != nil && m.unsynced > 0 && n.writingSince != 0 {
+			w.ownWait = max(w.ownWait, now-n.writingSince)
+		}
+		m.hurryIfAwaited(now)
+	}
+	if now-w.adjustedAt >= adjustEvery-TickEvery/2 {
+		w.adjust(now, members, isLeading)
+		n.bulk.rate.Store(n.bulkRate())
+	}
+}
