@@ -124,7 +124,7 @@ func (m *merger) addOrigins() {
 
 func (m *merger) addGroup(number uint32) {
 	group := &freshetv1.GroupStatus{Group: number}
-	var waiting []string
+	var waiting, behind []string
 	var unreached string // a leader that has not reported, but that a member follows
 	for _, node := range m.cluster.Origin.Nodes {
 		for _, member := range m.origins[node.Name].GetGroups() {
@@ -137,7 +137,7 @@ func (m *merger) addGroup(number uint32) {
 				continue
 			}
 			if member.Leading {
-				group.Leader = node.Name
+				group.Leader, behind = node.Name, member.Behind
 			}
 			if m.origins[member.Follows] == nil {
 				unreached = cmp.Or(unreached, member.Follows)
@@ -151,7 +151,7 @@ func (m *merger) addGroup(number uint32) {
 	}
 	group.Leader = cmp.Or(group.Leader, unreached)
 	m.status.Groups = append(m.status.Groups, group)
-	m.warnOfGroup(group, waiting)
+	m.warnOfGroup(group, waiting, behind)
 }
 
 // parts returns what each sender of a site says of its link to another.

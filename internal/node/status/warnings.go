@@ -27,6 +27,7 @@ var (
 	originCutOff    = problem{"origin_cut_off", warning}
 	originEmpty     = problem{"origin_empty", warning}
 	memberWaiting   = problem{"member_waiting", warning}
+	memberBehind    = problem{"member_behind", warning}
 	fewVoters       = problem{"few_voters", warning}
 	memberOutvoted  = problem{"member_outvoted", warning}
 	membersDiffer   = problem{"members_differ", critical}
@@ -55,7 +56,7 @@ func sortWarnings(warnings []*freshetv1.Warning) {
 	slices.SortStableFunc(warnings, func(a, b *freshetv1.Warning) int { return cmp.Compare(b.Severity, a.Severity) })
 }
 
-func (m *merger) warnOfGroup(group *freshetv1.GroupStatus, waiting []string) {
+func (m *merger) warnOfGroup(group *freshetv1.GroupStatus, waiting, behind []string) {
 	subject := fmt.Sprintf("group %d", group.Group)
 	isDown := func(node *freshetv1.OriginStatus) bool { return !node.Up }
 	switch {
@@ -65,6 +66,10 @@ func (m *merger) warnOfGroup(group *freshetv1.GroupStatus, waiting []string) {
 		m.warn(memberWaiting, subject, "has a member that does not count yet; %s", strings.Join(waiting, "; "))
 	case len(group.Members) < seating.Size && !slices.ContainsFunc(m.status.Origins, isDown): // or else originDown says so
 		m.warn(fewVoters, subject, "has only %d voters, so it cannot lose another: start the node that has its third seat, or run `freshet replace` on it", len(group.Members))
+	case len(behind) == 1:
+		m.warn(memberBehind, subject, "has only two current copies, since %s is over 10 s behind. If another member stops, publishes wait until it has caught up: check its disk, cores and network", behind[0])
+	case len(behind) > 1:
+		m.warn(memberBehind, subject, "has %s over 10 s behind: check their disks, cores and network", strings.Join(behind, " and "))
 	}
 }
 

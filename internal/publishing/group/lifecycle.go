@@ -103,7 +103,7 @@ func (m *member) start(now time.Duration) {
 		// One append travels while a member syncs another, and all that is proposed meanwhile
 		// shares the next. So the busier a group is, the less an entry costs.
 		// Those two bound the group's rate, and between busy machines they take up to a second: see journal/appends-in-flight.md.
-		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: 2,
+		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxAppendsInFlight,
 		MaxCommittedSizePerReady: 16 << 20, MaxUncommittedEntriesSize: 256 << 20,
 	})
 	if err != nil {

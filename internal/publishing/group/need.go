@@ -93,20 +93,23 @@ func (l *leadership) noteProposal(now time.Duration, bytes int) {
 	}
 }
 
-// mayTake returns the most bytes for the next append. Zero or less has it wait.
+// mayTake returns the bytes for the next append, which its last entry may exceed. Zero has it wait.
 func (s *stream) mayTake(now time.Duration) int {
 	a := &s.allowance
 	if a.rate == 0 || s.need(now) == needed {
 		return maxAppendBytes
 	}
+	if len(s.flights) >= maxAppendsInFlight {
+		return 0
+	}
 	room := a.burstBytes()
 	for _, f := range s.flights {
 		room -= f.bytes
 	}
-	return min(max(a.earned, min(a.credit, room)), maxAppendBytes)
+	return min(a.earned+max(min(a.credit, room), 0), maxAppendBytes)
 }
 
-// allowance is two token buckets, in bytes. An entry that is larger than either leaves a debt.
+// allowance is two token buckets, in bytes. An entry that is larger than both leaves a debt of credit.
 type allowance struct {
 	// rate and isStrained are as the follower last said.
 	rate       int
@@ -131,20 +134,20 @@ func (a *allowance) refill(now time.Duration, need need) {
 
 // earn is told of each entry that the leader logs. A wanted follower gains on the log by a quarter of its growth.
 func (a *allowance) earn(bytes int) {
-	if a.rate > 0 && a.need != spare {
-		a.earned = min(a.earned+bytes+bytes/4, max(maxAppendBytes, bytes))
+	if a.rate == 0 || a.need == spare {
+		return
 	}
+	bytes += bytes / 4
+	repaid := min(max(-a.credit, 0), bytes)
+	a.credit, a.earned = a.credit+repaid, min(a.earned+bytes-repaid, maxAppendBytes)
 }
 
 func (a *allowance) spend(bytes int) {
-	switch {
-	case a.rate == 0:
+	earned := min(a.earned, bytes)
+	a.earned -= earned
+	if a.rate == 0 {
 		a.credit, a.earned = 0, 0
-	case a.need == needed:
-		a.earned = max(a.earned-bytes, 0)
-	case a.earned > 0:
-		a.earned -= bytes
-	default:
-		a.credit -= bytes
+	} else if a.need != needed {
+		a.credit -= bytes - earned
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// maxAppendBytes bounds an append of several entries.
-const maxAppendBytes = 8 << 20
+// An append has about maxAppendBytes at most, and Raft has maxAppendsInFlight on the way to a member.
+const maxAppendBytes, maxAppendsInFlight = 8 << 20, 2
 
 // stream is a leader's appends to one other member.
 type stream struct {
@@ -79,7 +79,7 @@ func (s *stream) forget() { s.held, s.flights = nil, nil }
 // flow sends as much as may go now.
 func (s *stream) flow(now time.Duration) {
 	for len(s.held) > 0 && !s.reading {
-		count := s.countWithin(s.mayTake(now))
+		count := s.countUpTo(s.mayTake(now))
 		if count == 0 {
 			return
 		}
@@ -91,17 +91,12 @@ func (s *stream) flow(now time.Duration) {
 	}
 }
 
-// countWithin returns how many of the held entries make the next append. Unless the limit is zero, that is at least one.
-func (s *stream) countWithin(limit int) (count int) {
-	if limit <= 0 {
-		return 0
-	}
-	for bytes := 0; count < len(s.held); count++ {
-		bytes += entrySize(s.held[count])
-		// The first entry after a restart goes only with the next; see markRestart.
-		if bytes > limit && count > 0 && !s.leadership.member.outline.beginsAfterRestart(s.held[count-1].GetIndex()) {
-			break
-		}
+// countUpTo returns how many of the held entries it takes to reach some bytes.
+func (s *stream) countUpTo(bytes int) (count int) {
+	// The first entry after a restart goes only with the next; see markRestart.
+	for count < len(s.held) && (bytes > 0 || count > 0 && s.leadership.member.outline.beginsAfterRestart(s.held[count-1].GetIndex())) {
+		bytes -= entrySize(s.held[count])
+		count++
 	}
 	return count
 }

@@ -1600,7 +1600,9 @@ type Group struct {
 	// For each folder in which the node has quarantined rows of the group: where it is, and what to do.
 	Quarantined []string `protobuf:"bytes,9,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
 	// The node is no member, and reports the group only for those folders.
-	Seatless      bool `protobuf:"varint,43,opt,name=seatless,proto3" json:"seatless,omitempty"`
+	Seatless bool `protobuf:"varint,43,opt,name=seatless,proto3" json:"seatless,omitempty"`
+	// The voters that this leader finds up, but far behind its log.
+	Behind        []string `protobuf:"bytes,71,rep,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1752,6 +1754,13 @@ func (x *Group) GetSeatless() bool {
 		return x.Seatless
 	}
 	return false
+}
+
+func (x *Group) GetBehind() []string {
+	if x != nil {
+		return x.Behind
+	}
+	return nil
 }
 
 // Sender is what origin nodes and relays both report.
@@ -2913,7 +2922,7 @@ const file_report_proto_rawDesc = "" +
 	"\fRefusedRelay\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\x99\x04\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xb1\x04\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -2935,7 +2944,8 @@ const file_report_proto_rawDesc = "" +
 	"overridden\x18@ \x01(\x06R\n" +
 	"overridden\x12 \n" +
 	"\vquarantined\x18\t \x03(\tR\vquarantined\x12\x1a\n" +
-	"\bseatless\x18+ \x01(\bR\bseatlessJ\x04\b?\x10@\"\xc4\x02\n" +
+	"\bseatless\x18+ \x01(\bR\bseatless\x12\x16\n" +
+	"\x06behind\x18G \x03(\tR\x06behindJ\x04\b?\x10@\"\xc4\x02\n" +
 	"\x06Sender\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsoftware\x18\a \x01(\tR\bsoftware\x12-\n" +
