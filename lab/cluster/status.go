@@ -128,3 +128,13 @@ func Unevenness(status *freshetv1.StatusResponse) int {
 	}
 	return max(slices.Max(held)-slices.Min(held), slices.Max(led)-slices.Min(led))
 }
+
+// GroupsBehind counts the Raft groups of which status says that a member is far behind.
+func GroupsBehind(status *freshetv1.StatusResponse) (count int) {
+	for _, warning := range status.GetWarnings() {
+		if warning.Code == "member_behind" {
+			count++
+		}
+	}
+	return count
+}

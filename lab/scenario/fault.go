@@ -118,8 +118,9 @@ type Fault struct {
 	// of the CPU that it needs, and for burst a multiple of the usual rate.
 	Scale float64
 
-	Shards int // reshard: how many there will be
-	Count  int // add-origins: how many are added
+	Writes int64 // slow-disk: how many writes it does in a real second, if not five
+	Shards int   // reshard: how many there will be
+	Count  int   // add-origins: how many are added
 
 	// Sick says that status must name the fault's one node while it lasts. The figures named sick_ show whether it did.
 	Sick bool

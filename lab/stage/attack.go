@@ -1,6 +1,7 @@
 package stage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,7 @@ const (
 	freezing = 100 * time.Millisecond
 	// largestPacket is the most bytes that pass drop-large.
 	largestPacket = 1400
-	// slowDiskWrites is how many writes a slow disk does in a real second. An fsync takes about three.
+	// slowDiskWrites is how many writes a slow disk does in a real second, unless the fault says otherwise. An fsync takes about three.
 	slowDiskWrites = 5
 )
 
@@ -86,7 +87,7 @@ func (a *attack) harm(node *cluster.Node) (network.Undo, error) {
 	case scenario.SlowCard:
 		return a.network.SlowCard(node.Machine, a.Scale*a.Setting.Budget())
 	case scenario.SlowDisk:
-		return node.Folder.Throttle(int64(a.Scale*a.Setting.Budget()/8), slowDiskWrites)
+		return node.Folder.Throttle(int64(a.Scale*a.Setting.Budget()/8), cmp.Or(a.Fault.Writes, slowDiskWrites))
 	case scenario.Clock:
 		return func() error { return node.Clock.Set(0) }, node.Clock.Set(a.By)
 	case scenario.FullDisk:

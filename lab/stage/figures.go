@@ -224,7 +224,7 @@ func (r *review) reviewCrowd(acknowledgedRate float64) {
 	writes := r.result.Writes.Between(r.Real(r.from), r.Real(r.to))
 	r.set("offered_rows_per_second", writes.OfferedRate())
 	r.set("published_share", acknowledgedRate/writes.OfferedRate())
-	for name, percent := range map[string]int64{"publish_p50_ms": 50, "publish_p99_ms": 99} {
+	for name, percent := range map[string]int64{"publish_p50_ms": 50, "publish_p99_ms": 99, "publish_worst_ms": 100} {
 		if latency, known := writes.Percentile(percent); known {
 			r.set(name, 1000*latency.Seconds())
 		}

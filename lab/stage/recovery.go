@@ -155,6 +155,7 @@ func (r *review) meanInflow(regions []string, from time.Duration) float64 {
 func (r *review) reviewOrigin(began time.Duration) {
 	r.set("operator_resumes", float64(r.resumes))
 	var before, growth int64
+	var mostBehind float64
 	for _, s := range r.snapshots {
 		if s.at < began {
 			before = s.largest(scenario.Origin)
@@ -164,6 +165,10 @@ func (r *review) reviewOrigin(began time.Duration) {
 		}
 		if s.status != nil {
 			r.set("origin_members_missing", float64(cluster.MembersMissing(s.status)))
+			behind := float64(cluster.GroupsBehind(s.status))
+			mostBehind = max(mostBehind, behind)
+			r.set("groups_behind", behind)
+			r.set("most_groups_behind", mostBehind)
 		}
 	}
 }

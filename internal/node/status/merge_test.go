@@ -321,3 +321,16 @@ func FuzzReports(f *testing.F) {
 		}
 	})
 }
+
+func TestAGroupWithOnlyTwoCurrentCopiesIsShown(t *testing.T) {
+	s := newScene(2)
+	for _, node := range s.origins {
+		if group := node.Groups[0]; group.Leading {
+			group.Behind = []string{"origin-3"}
+		}
+	}
+	warnings := s.status(t).Warnings
+	if len(warnings) != 1 || warnings[0].Code != "member_behind" || !strings.Contains(warnings[0].Text, "only two current copies, since origin-3") {
+		t.Errorf("got the warnings %v", warnings)
+	}
+}

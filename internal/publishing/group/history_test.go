@@ -274,6 +274,9 @@ func (w *watcher) Load(now time.Duration, r io.Reader) error {
 	if err := binary.Read(r, binary.LittleEndian, &w.place); err != nil {
 		return err
 	}
+	if _, err := io.CopyN(io.Discard, r, int64(w.process.imagePadding)); err != nil {
+		return err
+	}
 	w.damaged = false
 	w.missedEntry = false
 	if w.process.forgery != 0 {
@@ -282,15 +285,21 @@ func (w *watcher) Load(now time.Duration, r io.Reader) error {
 	return w.Ledger.Load(now, r)
 }
 
-func (w *watcher) Freeze() group.Image { return placedImage{w.Ledger.Freeze(), w.place} }
+func (w *watcher) Freeze() group.Image {
+	return placedImage{w.Ledger.Freeze(), w.place, w.process.imagePadding}
+}
 
 type placedImage struct {
 	group.Image
 	place
+	padding int
 }
 
 func (i placedImage) Save(w io.Writer) error {
 	if err := binary.Write(w, binary.LittleEndian, i.place); err != nil {
+		return err
+	}
+	if _, err := w.Write(make([]byte, i.padding)); err != nil {
 		return err
 	}
 	return i.Image.Save(w)

@@ -46,6 +46,10 @@ type machine struct {
 	entryDelay time.Duration
 	// entryRate, unless zero, is the bytes a second at which each other node's entries come to it; see sendInTurn.
 	entryRate int
+	// sendDelay holds up the messages with entries that it sends, in a world that isOrdered.
+	sendDelay time.Duration
+	// limitedDisk is nil unless it is given one before its start.
+	limitedDisk *limitedDisk
 	// applyTime moves its wall clock on for each entry that it applies.
 	applyTime time.Duration
 	// forgery, unless zero, is XORed into the rows that it loads.
@@ -107,6 +111,9 @@ func (m *machine) start() {
 	}
 	if m.bug.wrapDisk != nil {
 		options.Folder = m.bug.wrapDisk(m.folder)
+	}
+	if m.limitedDisk != nil {
+		options.Folder = m.limitedDisk
 	}
 	for _, h := range m.histories {
 		p.watchers = append(p.watchers, &watcher{Ledger: ledger.New(rows, m.shape, h.group), history: h, process: p})
@@ -222,8 +229,10 @@ func (p *process) work(lane group.Lane) {
 	}
 	p.after(least+p.upTo(span), func() {
 		j := p.lanes[lane][0]
+		p.working++
 		j.work(p.clock())
-		p.after(p.upTo(span), func() {
+		p.working--
+		p.after(p.limitedDisk.wait(lane)+p.upTo(span), func() {
 			j.then(p.clock())
 			if p.lanes[lane] = p.lanes[lane][1:]; len(p.lanes[lane]) > 0 {
 				p.work(lane)

@@ -36,6 +36,12 @@ type world struct {
 	// rough is the chance that a message is lost, and also that it is repeated, or very late.
 	rough           float64
 	checkpointBytes int64
+	// imagePadding makes each checkpoint and snapshot so many bytes larger.
+	imagePadding int
+	// isOrdered keeps the messages with entries from overtaking each other, as TCP does.
+	isOrdered bool
+	// working counts the lanes' jobs that are running.
+	working int
 
 	histories []*history
 	trainers  []*trainer
@@ -163,6 +169,12 @@ func (w *world) send(from *machine, node string, message group.Message) {
 	}
 	if message.Bulky() && to.entryRate > 0 {
 		w.sendInTurn(from, to, message)
+		return
+	}
+	if message.Bulky() && w.isOrdered {
+		if p := to.process; p != nil {
+			p.after(time.Millisecond+from.sendDelay, func() { p.node.Receive(p.clock(), from.name, message) })
+		}
 		return
 	}
 	if w.chance(0.05) {
