@@ -83,7 +83,7 @@ func (w *giveWay) adjust(now time.Duration, members int, isLeading bool) {
 	case w.rate == 0 || delay > promptTrip*2/3:
 	case calm > waryFor:
 		w.rate = 0
-	case calm > time.Second && delay < promptTrip/4:
+	case delay < promptTrip/10, delay < promptTrip/4 && calm > time.Second:
 		w.rate = min(w.rate+w.rate/2, mostRate)
 	default:
 		w.rate = min(w.rate+w.rate/10, mostRate)
@@ -126,7 +126,13 @@ func (n *Node) tickGiveWay(now time.Duration) {
 		m.hurryIfAwaited(now)
 	}
 	if now-w.adjustedAt >= adjustEvery-TickEvery/2 {
+		wasGivingWay := w.rate > 0
 		w.adjust(now, members, isLeading)
+		if isGivingWay := w.rate > 0; isGivingWay && !wasGivingWay {
+			n.options.Log.Info("appends are slow to be acknowledged here, so the groups that need this node go first")
+		} else if wasGivingWay && !isGivingWay {
+			n.options.Log.Info("this node serves all its groups alike again")
+		}
 		n.bulk.rate.Store(n.bulkRate())
 	}
 }

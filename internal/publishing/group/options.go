@@ -173,7 +173,7 @@ type Machine interface {
 // calls of the machine, and may include effects of later entries, provided that
 // applying those again does no harm.
 type Image interface {
-	// Limit has Save write at most so many bytes of what can be recomputed, for each byte that the machine holds.
+	// Limit makes the image a snapshot for another node. It has Save write at most so many bytes of what can be recomputed, for each byte that the machine holds.
 	Limit(ratio float64)
 	Save(w io.Writer) error
 	// Saved says that what Save wrote is now the node's durable checkpoint.

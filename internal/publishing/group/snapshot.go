@@ -81,9 +81,9 @@ func (m *member) fetch(now time.Duration, from string, offered uint64) {
 // Several would each take so long that their leaders' logs had moved on again. A group that waits for the member goes first.
 func (m *member) hasTimeToFetch() bool {
 	n := m.node
-	isWell := n.giveWay.rate == 0 && (n.fitness == nil || n.fitness.State == fitness.Healthy && len(n.fitness.Shed) == 0)
+	isWell := !n.giveWay.isStrained && (n.fitness == nil || n.fitness.State == fitness.Healthy && len(n.fitness.Shed) == 0)
 	switch {
-	case isWell || m.need == needed:
+	case m.need == needed, isWell && (m.need == wanted || n.giveWay.rate == 0):
 		return true
 	case m.need == spare && n.giveWay.isStrained:
 		return false

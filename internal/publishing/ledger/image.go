@@ -31,6 +31,7 @@ import (
 // on, and may be ahead of it. Replay gives each entry the version that it had
 // before, and rows merge by highest version, so they come out the same.
 type image struct {
+	isSnapshot bool
 	// backlogRatio is the most bytes of backlogs for each byte of rows.
 	backlogRatio float64
 
@@ -127,7 +128,7 @@ func (l *Ledger) Freeze() group.Image {
 	}
 }
 
-func (m *image) Limit(ratio float64) { m.backlogRatio = ratio }
+func (m *image) Limit(ratio float64) { m.backlogRatio, m.isSnapshot = ratio, true }
 
 func (m *image) Save(w io.Writer) error {
 	m.ledger.dropping.RLock()
@@ -162,7 +163,9 @@ func (m *image) Save(w io.Writer) error {
 	if errors.Is(err, group.ErrMemory) {
 		m.ledger.MarkDamaged()
 	}
-	m.ledger.undo.Sync()
+	if !m.isSnapshot { // which lets go of none of this node's log, and must not wait for its disk
+		m.ledger.undo.Sync()
+	}
 	return err
 }
 

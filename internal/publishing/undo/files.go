@@ -32,6 +32,8 @@ type files struct {
 	// oldBytes is the size that file had as a spare. spareBytes is the size of the present spare, or zero if there is none; see reuse.go.
 	oldBytes, spareBytes int64
 	bookmarks            []bookmark
+	// unsyncedBytes have been appended since the last sync.
+	unsyncedBytes int
 }
 
 // segment is a file with blocks of one period. Only the process that created it appends to it.
@@ -69,6 +71,7 @@ func (f *files) append(b block) error {
 	}
 	s.blocks = append(s.blocks, location{b.blockHead, s.bytes + blockHeadBytes})
 	s.bytes += int64(len(b.data))
+	f.unsyncedBytes += len(b.data)
 	return nil
 }
 
@@ -98,6 +101,7 @@ func (f *files) endSegment() {
 }
 
 func (f *files) sync() (err error) {
+	f.unsyncedBytes = 0
 	unnamed := false
 	for _, s := range f.segments {
 		if s.unsynced {

@@ -13,6 +13,8 @@ const (
 	blockBytes = 128 << 10
 	// mostQueuedBytes is what all of a node's logs together may hold in memory before their ledgers wait for the disk.
 	mostQueuedBytes = 256 << 20
+	// mostUnsyncedBytes bounds what a sync puts in the disk's queue, ahead of the Raft log's next write.
+	mostUnsyncedBytes = 4 << 20
 	// A block ends only with a version, so a large publish makes its buffer grow. One that has grown past mostSpareBytes is not used again.
 	mostSpareBytes = 8 * blockBytes
 )
@@ -196,6 +198,9 @@ func (l *Log) flush(whole bool) {
 		}
 		if err != nil {
 			l.store.noteLoss(err, b.end())
+		}
+		if l.files.unsyncedBytes >= mostUnsyncedBytes {
+			l.store.noteFailure(l.files.sync())
 		}
 		l.store.queuedBytes.Add(-int64(len(b.data)))
 		if cap(b.data) <= mostSpareBytes {
