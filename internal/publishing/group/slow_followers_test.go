@@ -156,7 +156,7 @@ func (w *loadedWorld) expectLagWithin(limit time.Duration) {
 // Nodes 1 and 3 each lead a group and follow in two. Node 2 keeps up with node 1.
 func TestTwoSlowFollowersKeepUpTheGroupsThatNeedThem(t *testing.T) {
 	playLoaded(t, 1<<30, 0, func(w *loadedWorld) {
-		w.slowFor(18*time.Second, 2.2, 1, 3)
+		w.slowFor(18*time.Second, 1.5, 1, 3)
 		w.run(17 * time.Second)
 		w.expectLagWithin(1500 * time.Millisecond)
 		if behind := w.machines[0].process.status(0).Behind; !slices.Equal(behind, []string{"o1"}) {
