@@ -110,10 +110,13 @@ def test_a_buffer_needs_a_proof_though_no_parameter_differs(publisher, table):
         run(publisher, bandit(own), table)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="PyTorch counts no write through .data")
 def test_a_save_from_before_uncounted_training_joins_no_run(publisher):
     items = nn.Embedding(50, 8)
     untrained = save(items)
     items.weight.data += 1
+    trained = save(items)
     run(publisher, items, trains=False, other_run="replace")
     expect_refusal(publisher, loaded(untrained))
+    next_days = loaded(trained)
+    train(next_days)
+    run(publisher, next_days)

@@ -5,7 +5,8 @@ and loads with weights_only are as before.
 
 A checkpoint names a run only if its weights are that run's: under a mirror, or as the last mirror has left them.
 Any other is a fork, and gets two names of its own: one for all its saves, and one for the weights of this save.
-Those join a run only if the module which drew them is attached.
+Those join a run only if the module which drew them is attached. The second counts only together with the digests of
+the weights. A load takes those, since it reads every weight anyway, and a state_dict reads none.
 """
 
 import contextlib
@@ -23,9 +24,10 @@ from torch.nn.utils.parametrizations import _SpectralNorm
 from freshet.proofs import digest_of_all, draw_name
 from freshet.table import Table
 from freshet.torch.digests import digest_of
-from freshet.torch.writes import writes_to
+from freshet.torch.writes import is_plain, writes_to
 
 _KEY = "freshet_runs"
+_DIGESTED = torch.float16, torch.bfloat16, torch.float32, torch.float64
 
 
 @dataclass
@@ -67,10 +69,17 @@ def weights_of(module: nn.Module) -> dict[str, torch.Tensor]:
 
 
 def _name_of_this_save(module: nn.Module, own_name: int) -> int:
-    """It changes with each write that PyTorch counts, so a save from before training has another."""
+    """It changes with each write that PyTorch counts. Nothing else tells two saves of a sharded weight apart."""
     weights = [each for each in weights_of(module).values() if not nn.parameter.is_lazy(each)]
     with torch._C.DisableTorchFunctionSubclass():  # A ShardedTensor would refuse the question.
         return digest_of_all([own_name, *map(writes_to, weights)]) >> 1
+
+
+def _with_digests(name: int, module: nn.Module, values: Mapping[str, Any]) -> int:
+    """Binds a save's name to its values of the module's weights, which also shows the writes that are not counted."""
+    pairs = [(weight, values.get(key)) for key, weight in weights_of(module).items()]
+    plain = [value for weight, value in pairs if is_plain(value) and is_plain(weight) and value.dtype in _DIGESTED]
+    return digest_of_all([name, *map(digest_of, plain)])
 
 
 class ModuleLineage:
@@ -105,8 +114,9 @@ class ModuleLineage:
 
     def own_names(self, proven: Collection[int]) -> set[int]:
         own = [(part, name) for part in self._modules if (name := _mark_of(part).own_name)]
-        is_named = not any(names.isdisjoint(proven) for names in self.names())
-        return {name if is_named else _name_of_this_save(part, name) for part, name in own}
+        if not any(names.isdisjoint(proven) for names in self.names()):
+            return {name for _, name in own}
+        return {_with_digests(_name_of_this_save(part, name), part, weights_of(part)) for part, name in own}
 
     @contextlib.contextmanager
     def joined(self, run: int, on_save: Callable[[], bool]) -> Iterator[None]:
@@ -157,7 +167,10 @@ def _names_with_no_mirror(module: nn.Module) -> list[int]:
 def _note_load(module: nn.Module, given: Mapping[str, object], metadata: Mapping[str, Any]) -> None:
     """A name that the module has written itself proves nothing: any checkpoint can be read into its own state_dict."""
     mark, named = _mark_of(module), metadata.get(_KEY)
-    names = set(mark.mirrors.values() or (named if type(named) is list and mark.written.isdisjoint(named) else []))
+    named = named if type(named) is list and mark.written.isdisjoint(named) else []
+    names = set(mark.mirrors.values() or named)
+    if not mark.mirrors and len(named) == 2:  # a fork's
+        names.add(_with_digests(named[1], module, given))
     for name, weight in weights_of(module).items():
         if name in given:  # A trainer may give strict=False, or catch the error for another shape.
             fits = not nn.parameter.is_lazy(weight) and getattr(given[name], "shape", None) == weight.shape
