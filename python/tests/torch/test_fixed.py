@@ -147,12 +147,11 @@ def test_a_listed_tensor_that_was_cast_can_be_changed_through_either_model(ranke
         lambda ranker: copy.deepcopy(ranker.double()),
         lambda ranker: pickle.loads(pickle.dumps(ranker.double())),
         torch.inference_mode()(lambda ranker: ranker.double()),
-        pytest.param(
-            lambda ranker: ranker.model.double() and ranker,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the Ranker does not hear of it"),
-        ),
+        lambda ranker: ranker.model.double() and ranker,
+        lambda ranker: ranker.model.double().float() and ranker,
+        lambda ranker: [part.double() for part in ranker.model] and ranker,
     ],
-    ids=["and back", "copy", "pickle", "inference mode", "of the model alone"],
+    ids=["and back", "copy", "pickle", "inference mode", "of the model alone", "of that and back", "of its parts"],
 )
 def test_a_change_of_a_listed_buffer_outlasts_a_refresh_after_any_cast(ranker_of, trained, cast, around):
     model = around(nn.Linear(4, 4), Penalty("buffer"))

@@ -1,7 +1,10 @@
 """What the user has listed as fixed: no table carries it, and every copy of the model shares it."""
 
 import contextlib
-from collections.abc import Collection, Iterable, Iterator
+import functools
+import weakref
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from typing import Any
 
 import torch
 from torch import nn
@@ -12,9 +15,15 @@ from freshet.torch.model_copies import copy_model
 from freshet.torch.modes import as_the_trainer_was, tensors_that_modes_may_change, undo_eval
 from freshet.torch.writes import is_plain
 
+#: By the id of each module that has served with fixed parameters or buffers, what to() runs inside.
+_holders: dict[int, Callable[[nn.Module], contextlib.AbstractContextManager[None]]] = {}
+
 
 class Fixed:
     """A listed module stands for all its tensors. The module itself is copied, so what calls keep in it is dropped."""
+
+    #: How many copies have served.
+    _serves = 0
 
     def __init__(self, model: nn.Module, listed: Iterable[object], carried: Collection[torch.Tensor]) -> None:
         """carried has the towers' weights, which are never fixed."""
@@ -51,25 +60,37 @@ class Fixed:
         """The tensors that a copy has under the names of the fixed parameters and buffers."""
         return {name: tensor for name, tensor in _state_of(model) if name in self.state} if self.state else {}
 
-    def share_again(self, model: nn.Module, names: Collection[str] | None = None) -> None:
+    def serve(self, model: nn.Module) -> None:
         """For a copy that is about to serve, and has had tensors of its own while it changed its mode or type."""
+        self._serves += 1
+        names_in: dict[str, dict[str, str]] = {}
         for name, tensor in self.state_in(model).items():
-            if tensor is not self.state[name] and name not in self._rewritten and (names is None or name in names):
-                with torch.inference_mode(False):
-                    tensor.data = self._shared(name, tensor.device, tensor.dtype)
+            self._share(name, tensor)
+            path, _, attribute = name.rpartition(".")
+            names_in.setdefault(path, {})[attribute] = name
+        for path, names in names_in.items():
+            part = model.get_submodule(path)
+            _holders[id(part)] = functools.partial(self._casting, self._serves, names)
+            weakref.finalize(part, _holders.pop, id(part), None).atexit = False
+
+    def _share(self, name: str, tensor: torch.Tensor) -> None:
+        if tensor is not self.state[name] and name not in self._rewritten:
+            with torch.inference_mode(False):
+                tensor.data = self._shared(name, tensor.device, tensor.dtype)
 
     @contextlib.contextmanager
-    def casting(self, serving: nn.Module) -> Iterator[None]:
-        """For to(). A buffer that a call has replaced is that copy's own, and stays so."""
-        shared = {name: self._casts[name][1] if name in self._casts else each for name, each in self.state.items()}
-        names = {name for name, tensor in self.state_in(serving).items() if _are_one(tensor, shared[name])}
+    def _casting(self, serves: int, names: Mapping[str, str], part: nn.Module) -> Iterator[None]:
+        """For to(). A buffer that a call has replaced is that copy's own, as are a replaced copy's casts."""
+        before = part._parameters | part._buffers if serves == self._serves else {}
+        shared = {key: self._casts[name][1] if name in self._casts else self.state[name] for key, name in names.items()}
+        keys = [key for key, each in shared.items() if (own := before.get(key)) is not None and _are_one(own, each)]
         yield
-        for name, buffer in list(serving.named_buffers(remove_duplicate=False)):
-            if name in names and buffer.is_inference() and buffer is not self.state[name]:
-                path, _, attribute = name.rpartition(".")
+        for key in keys:
+            buffer = part._buffers.get(key)
+            if buffer is not None and buffer.is_inference() and buffer is not self.state[names[key]]:
                 with torch.inference_mode(False):  # An inference tensor cannot be written once it has another's data.
-                    serving.get_submodule(path)._buffers[attribute] = buffer.clone()
-        self.share_again(serving, names)
+                    part._buffers[key] = buffer.clone()
+            self._share(names[key], getattr(part, key))
 
     def cast_back_in(self, model: nn.Module) -> set[torch.Tensor]:
         """The listed tensors that a copy holds although a cast serves in their place, as after to() there and back."""
@@ -124,3 +145,18 @@ def _parts_of(listed: object) -> Iterable[object]:
 def _state_of(model: nn.Module) -> Iterator[tuple[str, torch.Tensor]]:
     yield from model.named_parameters(remove_duplicate=False)
     yield from model.named_buffers(remove_duplicate=False)
+
+
+def _listen() -> None:
+    """PyTorch has no hook for to(), which a program may call on the Ranker, on its model or on any part of that."""
+    apply = nn.Module._apply
+
+    @functools.wraps(apply)
+    def heard_apply(module: nn.Module, *args: Any, **kwargs: Any) -> Any:
+        with _holders.get(id(module), contextlib.nullcontext)(module):
+            return apply(module, *args, **kwargs)  # type: ignore[no-untyped-call]
+
+    nn.Module._apply = heard_apply  # type: ignore[method-assign, assignment]
+
+
+_listen()

@@ -129,7 +129,7 @@ class Ranker(ConnectedModule):
             state["_fixed"] = Fixed(model, map(model.get_buffer, state.pop("_fixed_buffers", ())), ())
         super().__setstate__(state)  # type: ignore[no-untyped-call]
         self._template = self._copy(self.model, self._written(self.model))
-        self._fixed.share_again(self.model)
+        self._fixed.serve(self.model)
         self._refresher.outside.trust(self._fixed.listed)
 
     @property
@@ -148,7 +148,7 @@ class Ranker(ConnectedModule):
             return super().train(mode)
 
     def _apply(self, *args: Any, **kwargs: Any) -> Any:
-        with self._refresher.lock, self._fixed.casting(self.model):
+        with self._refresher.lock:
             return super()._apply(*args, **kwargs)  # type: ignore[no-untyped-call]
 
     def forward(self, *args: Any, **kwargs: Any) -> Any:
@@ -352,7 +352,7 @@ class Ranker(ConnectedModule):
         refresher = self._refresher
         fresh = self._copy(template.model, self._written(template.model))
         redo_eval(fresh.model)
-        self._fixed.share_again(fresh.model)
+        self._fixed.serve(fresh.model)
         wait_for_gpus(fresh.on_gpus())  # Calls may come on other streams than the one that has loaded it.
         weights = tower_tensors(fresh.model, self._paths.values())
         layers = layers_with(weights, fresh.modules)
