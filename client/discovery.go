@@ -39,7 +39,9 @@ const hintRest, hintTimeout = 2 * time.Second, time.Second
 
 // routes is one view of a region. It never changes once made.
 type routes struct {
-	tables   []Table
+	tables []Table
+	// imported has the full names of the tables to which an import has given rows.
+	imported []string
 	releases releases
 	// holders lists each partition's hosts by address, so that the partitions
 	// of one shard have equal lists, and one choice sends them to one host.
@@ -267,7 +269,7 @@ func (d *discovery) refreshFromRelays(ctx context.Context) (*routes, error) {
 			return nil, fmt.Errorf("relays %s and %s serve different regions or clusters: list one region's relays", first.Node, description.Node)
 		}
 		if len(description.Tables) > len(view.tables) { // a new table may not have reached every relay
-			view.tables = tablesOf(description)
+			view.tables, view.imported = tablesOf(description), importedIn(description)
 		}
 		d.releases = d.releases.updated(description, asked, now)
 		if err := d.learn(now, description, ready); err != nil {

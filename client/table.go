@@ -85,6 +85,15 @@ func tablesOf(description *freshetv1.DescribeResponse) []Table {
 	return tables
 }
 
+func importedIn(description *freshetv1.DescribeResponse) (names []string) {
+	for _, table := range description.Tables {
+		if table.Imported {
+			names = append(names, table.Name)
+		}
+	}
+	return names
+}
+
 func findTable(tables []Table, name string) (Table, error) {
 	name = catalog.Recorded(name)
 	if i := slices.IndexFunc(tables, func(t Table) bool { return t.Name == name }); i >= 0 {

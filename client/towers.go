@@ -34,6 +34,8 @@ type Towers struct {
 	loaded  map[string]Tower
 	// listed has the names of the release's tables. They are kept, since the release may be retired before the next refresh.
 	listed []string
+	// imported has those of them to which an import has given rows.
+	imported []string
 }
 
 // Tower is the weights of one dense table.
@@ -98,8 +100,13 @@ func (t *Towers) next(ctx context.Context, reader *Reader) (*Towers, error) {
 		}
 	}
 	next := &Towers{reader: reader, follows: t.follows, model: t.model, loaded: map[string]Tower{}, listed: tableNamesIn(reader)}
+	for _, full := range reader.routes.Load().imported {
+		if name, _ := catalog.SplitName(full); catalog.ReleaseOf(full) == reader.release {
+			next.imported = append(next.imported, name)
+		}
+	}
 	if reader.release == t.reader.release && len(next.listed) == 0 {
-		next.listed = t.listed
+		next.listed, next.imported = t.listed, t.imported
 	}
 	for name := range t.model.towers {
 		var held Tower
@@ -136,25 +143,29 @@ func (t *Towers) checkGainedTables(previous *Towers) error {
 	return nil
 }
 
-// checkFilledTables is for a previous release that was imported, so that nothing records which embeddings it has.
-// One that has none of its first rows was left empty. A retired release has no rows to compare.
+// checkFilledTables is for a previous release that no mirror has trained. A table that its import left out was empty,
+// unless plain publishes have filled it. Nothing records those, so they show only in the first rows of a release that is not retired.
 func (t *Towers) checkFilledTables(ctx context.Context, previous *Towers) error {
-	if len(previous.trainedWith()) > 0 || len(tableNamesIn(previous.reader)) == 0 {
+	if len(previous.trainedWith()) > 0 {
 		return nil
 	}
+	isRetired := len(tableNamesIn(previous.reader)) == 0
 	for _, name := range t.listed {
-		if table, _ := t.reader.Table(name); t.reads(name) || table.Dimension == 0 {
+		if table, _ := t.reader.Table(name); t.reads(name) || table.Dimension == 0 || slices.Contains(previous.imported, name) {
 			continue
 		}
-		hasRows, err := hasFirstRows(ctx, t.reader, name)
+		var err error
+		isNew := len(previous.imported) > 0 && (t.isRecorded(name) || slices.Contains(t.imported, name))
+		if !isNew && !isRetired {
+			isNew, err = hasFirstRows(ctx, t.reader, name)
+		}
+		hadRows := false
+		if isNew && !isRetired {
+			hadRows, err = hasFirstRows(ctx, previous.reader, name)
+		}
 		if err != nil {
 			return err
-		} else if !hasRows {
-			continue
-		}
-		if hadRows, err := hasFirstRows(ctx, previous.reader, name); err != nil {
-			return err
-		} else if !hadRows {
+		} else if isNew && !hadRows {
 			return t.gainedError(name, previous)
 		}
 	}

@@ -264,6 +264,34 @@ func TestAfterAnImportATableThatBothReleasesListIsNewIfOnlyTheLaterHasRows(t *te
 	}
 }
 
+func TestATableThatOnlyTheLaterImportFilledIsNewWhateverItsIDs(t *testing.T) {
+	for _, isRetired := range []bool{false, true} {
+		for _, imported := range [][]string{{"items"}, {"items", "brands@v2"}, {"items", "brands", "brands@v2"}} {
+			towers, host := loadedTowers(t)
+			host.change(func() { host.itemsOfV2 = 10 })
+			view := *towers.reader.routes.Load()
+			view.tables, view.imported = slices.Concat(towerTables, brandTables), imported
+			towers.reader.routes.Store(&view)
+			towers, err := towers.Refresh(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			switched := view
+			switched.tables = slices.Clone(view.tables)
+			for i, table := range switched.tables {
+				switched.tables[i].Retired = isRetired && table.Release() == "base"
+			}
+			switched.releases = releases{confirmed: true, region: "here", all: []*freshetv1.Release{
+				{Name: "v2", State: freshetv1.ReleaseState_RELEASE_STATE_COMPLETE, LiveIn: []string{"here"}},
+			}}
+			towers.reader.routes.Store(&switched)
+			if _, err = towers.Refresh(t.Context()); errors.Is(err, ErrMisfit) != (len(imported) == 2) {
+				t.Errorf("with imports into %v, and base retired: %t, got %v", imported, isRetired, err)
+			}
+		}
+	}
+}
+
 func TestAHostWithOlderWeightsDoesNotWinByALongerValidity(t *testing.T) {
 	towers, cutOff := loadedTowers(t)
 	others, healthy := loadedTowers(t)

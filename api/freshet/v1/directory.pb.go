@@ -745,7 +745,9 @@ type Table struct {
 	// The table's first load has not finished, so hosts refuse its lookups.
 	Loading bool `protobuf:"varint,100,opt,name=loading,proto3" json:"loading,omitempty"`
 	// What the table's receipt carries for its readers, if anything. A PyTorch mirror puts its embedding's options here.
-	Options       []byte `protobuf:"bytes,101,opt,name=options,proto3" json:"options,omitempty"`
+	Options []byte `protobuf:"bytes,101,opt,name=options,proto3" json:"options,omitempty"`
+	// An import has given the table rows. Rankers tell it by this from one that its release only lists.
+	Imported      bool `protobuf:"varint,102,opt,name=imported,proto3" json:"imported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -834,6 +836,13 @@ func (x *Table) GetOptions() []byte {
 		return x.Options
 	}
 	return nil
+}
+
+func (x *Table) GetImported() bool {
+	if x != nil {
+		return x.Imported
+	}
+	return false
 }
 
 // Grid is what a publisher rounds a table's weights to. docs/api.md has the rule.
@@ -1142,7 +1151,7 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bnetworks\x18\x02 \x03(\tR\bnetworks\x12\x18\n" +
-	"\asubnets\x18\x03 \x03(\tR\asubnets\"\x8e\x02\n" +
+	"\asubnets\x18\x03 \x03(\tR\asubnets\"\xaa\x02\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x06format\x18\x02 \x01(\x0e2\x12.freshet.v1.FormatR\x06format\x12\x1c\n" +
@@ -1151,7 +1160,8 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	"\tprecision\x18\x05 \x01(\x0e2\x15.freshet.v1.PrecisionR\tprecision\x12$\n" +
 	"\x04grid\x18\x06 \x01(\v2\x10.freshet.v1.GridR\x04grid\x12\x18\n" +
 	"\aloading\x18d \x01(\bR\aloading\x12\x18\n" +
-	"\aoptions\x18e \x01(\fR\aoptions\"T\n" +
+	"\aoptions\x18e \x01(\fR\aoptions\x12\x1a\n" +
+	"\bimported\x18f \x01(\bR\bimported\"T\n" +
 	"\x04Grid\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x01R\x04step\x12\x1f\n" +
 	"\vfiner_share\x18\x02 \x01(\x01R\n" +

@@ -154,7 +154,9 @@ func overlayTables(description *freshetv1.DescribeResponse, recorded *catalog.Ca
 	for _, table := range description.Tables {
 		id := recorded.Tables[table.Name]
 		_, served := recorded.Serving(table.Name)
-		table.Loading, table.Options = !served, recorded.ReceiptOf(id).DecodedOptions()
+		receipt := recorded.ReceiptOf(id)
+		table.Loading, table.Options = !served, receipt.DecodedOptions()
+		table.Imported = receipt.Imported != 0 && !receipt.MayBeEmpty
 		table.Format, table.Dimension = freshetv1.Format(id.Format()), uint32(id.Dimension())
 	}
 }

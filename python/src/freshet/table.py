@@ -44,6 +44,8 @@ class Table:
     by_default: bool = field(default=False, compare=False, repr=False)
     #: What the mirror that has filled the table says of its module, as last heard. Only freshet.torch reads it.
     options: bytes = field(default=b"", compare=False, repr=False)
+    #: Whether an import has given it rows, as last heard. Only freshet.torch reads it.
+    imported: bool = field(default=False, compare=False, repr=False)
 
     @property
     def release(self) -> str:
@@ -104,6 +106,7 @@ def tables_of(description: DescribeResponse) -> dict[str, Table]:
             table.retired,
             Precision(table.precision or Precision.EXACT),
             options=table.options,
+            imported=table.imported,
         )
         for table in description.tables
     }

@@ -122,18 +122,13 @@ class TestAnExtraTableThatNoListShows:
 
 
 @pytest.mark.parametrize("cluster", [[{"name": "brands", "format": "fp32", "dimension": 4}]], indirect=True)
-@pytest.mark.parametrize(
-    "had_brands",
-    [
-        True,
-        pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rows tell")),
-    ],
-)
+@pytest.mark.parametrize("had_brands", [True, False])
 def test_after_a_retired_import(cluster, reader, train, eventually, tmp_path, had_brands):
     old = Model(brands=nn.Embedding(10, 4)) if had_brands else Model()
     save_file(nn.ModuleDict({**old.tables, "tower": old.tower}).state_dict(), tmp_path / "old.safetensors")
     subprocess.run(["freshet", "import", tmp_path / "old.safetensors", "--config", cluster.config], check=True)
     eventually(lambda: freshet.torch.load_dense(reader, "tower", nn.Linear(4, 1)))
+    eventually(lambda: reader.table("videos").imported)
     ranker = ranker_of(reader, Model().reading(reader))
     train(Model(brands=nn.Embedding(10, 4)), "v2")
     subprocess.run(["freshet", "release", "retire", "base", "--force", "--config", cluster.config], check=True)
@@ -143,8 +138,11 @@ def test_after_a_retired_import(cluster, reader, train, eventually, tmp_path, ha
     assert ranker.release == ("v2" if had_brands else "base")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first ids are looked at")
-def test_after_an_import_a_table_of_raw_ids_is_new_too(eventually, tmp_path):
+UNRECORDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="1586: nothing records plain publishes")
+
+
+@pytest.mark.parametrize("filled_by", ["a mirror", pytest.param("plain publishes", marks=UNRECORDED)])
+def test_after_an_import_a_table_of_raw_ids_is_new_too(eventually, tmp_path, filled_by):
     def run(*arguments):
         subprocess.run(["freshet", *arguments, "--config", cluster.config], check=True)
 
@@ -158,7 +156,11 @@ def test_after_an_import_a_table_of_raw_ids_is_new_too(eventually, tmp_path):
         run("release", "create", "v2")
         run("import", tmp_path / "old.safetensors", "--release", "v2")
         with Publisher(cluster.origin_addresses, "v2", release="v2") as publisher:
-            publisher.publish("brands", [2**40], [[1.0] * 4], bulk=True)
+            if filled_by == "a mirror":
+                freshet.torch.attach(publisher, [], {"brands": nn.Embedding(65, 4)}).close()
+                publisher.delete("brands", range(64))
+            else:
+                publisher.publish("brands", [2**40], [[1.0] * 4], bulk=True)
         run("release", "complete", "v2")
         run("release", "promote", "v2", "--when-ready")
         eventually(lambda: reader.live().release == "v2")
@@ -177,12 +179,19 @@ def test_a_ranker_does_not_move_to_an_extra_table_once_its_release_is_retired(cl
     assert ranker.release == "base"
 
 
-@pytest.mark.xfail(strict=True, reason="it looks like a ranker that serves a part of its model on purpose")
+@pytest.mark.xfail(strict=True, reason="1429: the next test has the same trainer and ranker, and must be served")
 def test_a_ranker_of_the_old_build_is_refused_though_it_starts_after_the_switch(reader, train):
     train(Model())
     new = train(Model(brands=nn.Embedding(10, 4)), "v2", "--table", "brands=fp32:4")
     with contextlib.suppress(ValueError):
         assert torch.equal(ranker_of(reader, Model().reading(reader))(IDS), new(IDS))
+
+
+def test_a_ranker_may_leave_out_a_feature_that_only_corrects_a_bias_in_training(reader, train):
+    train(Model())
+    new = train(Model(positions=nn.Embedding(10, 4)), "v2", "--table", "positions=fp32:4")
+    del new.tables["positions"]
+    assert torch.equal(ranker_of(reader, Model().reading(reader))(IDS), new(IDS))
 
 
 def test_stand_ins_move_with_the_tower_or_nothing_does(reader, train):

@@ -1,7 +1,7 @@
 """Decides whether a ranker's model was built for a release. Each check raises ValueError if it was not."""
 
 import json
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Set
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -64,17 +64,20 @@ class Tables:
     listed: frozenset[str] = frozenset()
     #: The embeddings that a mirror is known to have trained. The configuration may list others that are empty.
     trained: frozenset[str] = frozenset()
+    #: Those to which an import has given rows.
+    imported: frozenset[str] = frozenset()
 
     @classmethod
     def of(cls, reader: Reader, towers: Mapping[str, record.Record]) -> "Tables":
         listed = _tables_of(reader, reader.release)
-        with_options = (each for each in reader._routes.tables.values() if each.options)
-        trained = {short_name(each.name) for each in with_options if each.release == reader.release}
-        return cls(reader.release, frozenset(listed), frozenset(trained.union(*towers.values()) & listed))
+        own = {short_name(each.name): each for each in reader._routes.tables.values() if each.release == reader.release}
+        trained = {name for name, each in own.items() if each.options}.union(*towers.values()) & listed
+        imported = {name for name, each in own.items() if each.imported}
+        return cls(reader.release, frozenset(listed), frozenset(trained), frozenset(imported))
 
     def with_later_ones(self, reader: Reader) -> "Tables":
         now = Tables.of(reader.in_release(self.release), {})
-        return Tables(self.release, self.listed | now.listed, self.trained | now.trained)
+        return Tables(self.release, self.listed | now.listed, self.trained | now.trained, self.imported | now.imported)
 
     def gained_since(self, earlier: "Tables") -> frozenset[str]:
         listed = self.listed - earlier.listed if earlier.listed else frozenset()
@@ -108,8 +111,7 @@ def check_fit(
         now, earlier = Tables.of(reader, towers), previous.with_later_ones(reader)
         gained = now.gained_since(earlier) - used
         if not gained and not earlier.trained:
-            in_both = now.listed & _tables_of(reader, earlier.release)  # A retired release has no rows to compare.
-            gained = _filled_since(reader, reader.in_release(earlier.release), in_both - used)
+            gained = _filled_since(reader, now, earlier, used)
         if gained:
             raise ValueError(
                 f"it has the tables {sorted(gained)}, which {previous.release} lacks and the model does not read: "
@@ -144,14 +146,20 @@ def check_options(
     return for_lookups
 
 
-def _filled_since(reader: Reader, previous: Reader, tables: Collection[str]) -> frozenset[str]:
-    """Nothing records which embeddings an imported release has. One that has none of its first rows was left empty."""
+def _filled_since(reader: Reader, now: Tables, earlier: Tables, used: Set[str]) -> frozenset[str]:
+    """A table that the earlier release's import left out was empty, unless plain publishes have filled it.
 
-    def has_rows(release: Reader, table: str) -> bool:
-        return bool(release.lookup(table, range(_FIRST_ROWS)).found.any())
+    Nothing records those, so they show only in the first rows of a release that is not retired.
+    """
 
-    embeddings = (table for table in tables if reader.table(table).dimension)
-    return frozenset(table for table in embeddings if has_rows(reader, table) and not has_rows(previous, table))
+    def has_rows(release: str, table: str) -> bool:
+        return table in in_both and bool(reader.in_release(release).lookup(table, range(_FIRST_ROWS)).found.any())
+
+    in_both = now.listed & _tables_of(reader, earlier.release)
+    loaded = now.trained | now.imported if earlier.imported else frozenset()
+    unread = (table for table in now.listed - used - earlier.imported if reader.table(table).dimension)
+    filled = (table for table in unread if table in loaded or has_rows(now.release, table))
+    return frozenset(table for table in filled if not has_rows(earlier.release, table))
 
 
 def _check_sizes(reader: Reader, previous: Reader, reads: Collection[Read]) -> None:

@@ -15,7 +15,7 @@ _sym_db = _symbol_database.Default()
 from google.protobuf import duration_pb2 as google_dot_protobuf_dot_duration__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1a\x66reshet/v1/directory.proto\x12\nfreshet.v1\x1a\x1egoogle/protobuf/duration.proto\"l\n\x0f\x44\x65scribeRequest\x12\x15\n\rwithout_hosts\x18\x01 \x01(\x08\x12\x16\n\x0ewithout_tables\x18\x1e \x01(\x08\x12\x16\n\x0eonly_own_hosts\x18K \x01(\x08\x12\x12\n\nwith_sites\x18L \x01(\x08\"\xa5\x04\n\x10\x44\x65scribeResponse\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x1e\n\x04role\x18\x02 \x01(\x0e\x32\x10.freshet.v1.Role\x12\x0c\n\x04site\x18\x03 \x01(\t\x12\x0f\n\x07\x63luster\x18\x04 \x01(\t\x12\x13\n\x0b\x66ingerprint\x18\x05 \x01(\t\x12\x12\n\ncluster_id\x18( \x01(\t\x12\x18\n\x10\x63luster_id_doubt\x18) \x01(\t\x12\x12\n\npartitions\x18\x06 \x01(\r\x12\x0e\n\x06groups\x18\x07 \x01(\r\x12)\n\x06target\x18\x08 \x01(\x0b\x32\x19.google.protobuf.Duration\x12(\n\x05\x62ound\x18\t \x01(\x0b\x32\x19.google.protobuf.Duration\x12!\n\x06tables\x18\n \x03(\x0b\x32\x11.freshet.v1.Table\x12!\n\x07origins\x18\x0b \x03(\x0b\x32\x10.freshet.v1.Node\x12 \n\x06relays\x18\x0c \x03(\x0b\x32\x10.freshet.v1.Node\x12\x1f\n\x05hosts\x18\r \x03(\x0b\x32\x10.freshet.v1.Host\x12\x1f\n\x05sites\x18L \x03(\x0b\x32\x10.freshet.v1.Site\x12%\n\x08releases\x18P \x03(\x0b\x32\x13.freshet.v1.Release\x12\x19\n\x11releases_revision\x18Q \x01(\x04\x12\x1c\n\x14releases_unconfirmed\x18R \x01(\x08\"\x8c\x01\n\x07Release\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\'\n\x05state\x18\x02 \x01(\x0e\x32\x18.freshet.v1.ReleaseState\x12\x0f\n\x07live_in\x18\x03 \x03(\t\x12\x10\n\x08versions\x18\x04 \x03(\x04\x12\x18\n\x10unfinished_loads\x18\x05 \x03(\t\x12\r\n\x05model\x18x \x01(\t\"7\n\x04Site\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x10\n\x08networks\x18\x02 \x03(\t\x12\x0f\n\x07subnets\x18\x03 \x03(\t\"\xc9\x01\n\x05Table\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\"\n\x06\x66ormat\x18\x02 \x01(\x0e\x32\x12.freshet.v1.Format\x12\x11\n\tdimension\x18\x03 \x01(\r\x12\x0f\n\x07retired\x18\x04 \x01(\x08\x12(\n\tprecision\x18\x05 \x01(\x0e\x32\x15.freshet.v1.Precision\x12\x1e\n\x04grid\x18\x06 \x01(\x0b\x32\x10.freshet.v1.Grid\x12\x0f\n\x07loading\x18\x64 \x01(\x08\x12\x0f\n\x07options\x18\x65 \x01(\x0c\":\n\x04Grid\x12\x0c\n\x04step\x18\x01 \x01(\x01\x12\x13\n\x0b\x66iner_share\x18\x02 \x01(\x01\x12\x0f\n\x07has_ttl\x18\x46 \x01(\x08\"\x8b\x01\n\x04Node\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0f\n\x07\x61\x64\x64ress\x18\x02 \x01(\t\x12\x13\n\x0bshard_index\x18K \x01(\r\x12\x13\n\x0bshard_count\x18L \x01(\r\x12\x0e\n\x06serves\x18M \x01(\x08\x12*\n\ntransition\x18N \x01(\x0e\x32\x16.freshet.v1.Transition\"\x99\x01\n\x04Host\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0f\n\x07\x61\x64\x64ress\x18\x02 \x01(\t\x12\x13\n\x0bshard_index\x18\x03 \x01(\r\x12\x13\n\x0bshard_count\x18\x04 \x01(\r\x12\r\n\x05ready\x18\x05 \x01(\x08\x12\x0e\n\x06reason\x18\x06 \x01(\t\x12\x16\n\x0eunready_models\x18x \x03(\t\x12\x11\n\x08software\x18\x82\x01 \x01(\t*\x9b\x01\n\x0cReleaseState\x12\x1d\n\x19RELEASE_STATE_UNSPECIFIED\x10\x00\x12\x19\n\x15RELEASE_STATE_LOADING\x10\x01\x12\x1a\n\x16RELEASE_STATE_COMPLETE\x10\x02\x12\x1a\n\x16RELEASE_STATE_RETIRING\x10\x03\x12\x19\n\x15RELEASE_STATE_RETIRED\x10\x04*L\n\x04Role\x12\x14\n\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n\x0bROLE_ORIGIN\x10\x01\x12\x0e\n\nROLE_RELAY\x10\x02\x12\r\n\tROLE_HOST\x10\x03*d\n\x06\x46ormat\x12\x16\n\x12\x46ORMAT_UNSPECIFIED\x10\x00\x12\x0f\n\x0b\x46ORMAT_FP32\x10\x01\x12\x0f\n\x0b\x46ORMAT_FP16\x10\x02\x12\x0f\n\x0b\x46ORMAT_BF16\x10\x03\x12\x0f\n\x0b\x46ORMAT_INT8\x10\x04*d\n\tPrecision\x12\x19\n\x15PRECISION_UNSPECIFIED\x10\x00\x12\x13\n\x0fPRECISION_EXACT\x10\x01\x12\x13\n\x0fPRECISION_FIXED\x10\x02\x12\x12\n\x0ePRECISION_AUTO\x10\x03*X\n\nTransition\x12\x1a\n\x16TRANSITION_UNSPECIFIED\x10\x00\x12\x16\n\x12TRANSITION_JOINING\x10\x01\x12\x16\n\x12TRANSITION_LEAVING\x10\x02\x32Y\n\x10\x44irectoryService\x12\x45\n\x08\x44\x65scribe\x12\x1b.freshet.v1.DescribeRequest\x1a\x1c.freshet.v1.DescribeResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1a\x66reshet/v1/directory.proto\x12\nfreshet.v1\x1a\x1egoogle/protobuf/duration.proto\"l\n\x0f\x44\x65scribeRequest\x12\x15\n\rwithout_hosts\x18\x01 \x01(\x08\x12\x16\n\x0ewithout_tables\x18\x1e \x01(\x08\x12\x16\n\x0eonly_own_hosts\x18K \x01(\x08\x12\x12\n\nwith_sites\x18L \x01(\x08\"\xa5\x04\n\x10\x44\x65scribeResponse\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x1e\n\x04role\x18\x02 \x01(\x0e\x32\x10.freshet.v1.Role\x12\x0c\n\x04site\x18\x03 \x01(\t\x12\x0f\n\x07\x63luster\x18\x04 \x01(\t\x12\x13\n\x0b\x66ingerprint\x18\x05 \x01(\t\x12\x12\n\ncluster_id\x18( \x01(\t\x12\x18\n\x10\x63luster_id_doubt\x18) \x01(\t\x12\x12\n\npartitions\x18\x06 \x01(\r\x12\x0e\n\x06groups\x18\x07 \x01(\r\x12)\n\x06target\x18\x08 \x01(\x0b\x32\x19.google.protobuf.Duration\x12(\n\x05\x62ound\x18\t \x01(\x0b\x32\x19.google.protobuf.Duration\x12!\n\x06tables\x18\n \x03(\x0b\x32\x11.freshet.v1.Table\x12!\n\x07origins\x18\x0b \x03(\x0b\x32\x10.freshet.v1.Node\x12 \n\x06relays\x18\x0c \x03(\x0b\x32\x10.freshet.v1.Node\x12\x1f\n\x05hosts\x18\r \x03(\x0b\x32\x10.freshet.v1.Host\x12\x1f\n\x05sites\x18L \x03(\x0b\x32\x10.freshet.v1.Site\x12%\n\x08releases\x18P \x03(\x0b\x32\x13.freshet.v1.Release\x12\x19\n\x11releases_revision\x18Q \x01(\x04\x12\x1c\n\x14releases_unconfirmed\x18R \x01(\x08\"\x8c\x01\n\x07Release\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\'\n\x05state\x18\x02 \x01(\x0e\x32\x18.freshet.v1.ReleaseState\x12\x0f\n\x07live_in\x18\x03 \x03(\t\x12\x10\n\x08versions\x18\x04 \x03(\x04\x12\x18\n\x10unfinished_loads\x18\x05 \x03(\t\x12\r\n\x05model\x18x \x01(\t\"7\n\x04Site\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x10\n\x08networks\x18\x02 \x03(\t\x12\x0f\n\x07subnets\x18\x03 \x03(\t\"\xdb\x01\n\x05Table\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\"\n\x06\x66ormat\x18\x02 \x01(\x0e\x32\x12.freshet.v1.Format\x12\x11\n\tdimension\x18\x03 \x01(\r\x12\x0f\n\x07retired\x18\x04 \x01(\x08\x12(\n\tprecision\x18\x05 \x01(\x0e\x32\x15.freshet.v1.Precision\x12\x1e\n\x04grid\x18\x06 \x01(\x0b\x32\x10.freshet.v1.Grid\x12\x0f\n\x07loading\x18\x64 \x01(\x08\x12\x0f\n\x07options\x18\x65 \x01(\x0c\x12\x10\n\x08imported\x18\x66 \x01(\x08\":\n\x04Grid\x12\x0c\n\x04step\x18\x01 \x01(\x01\x12\x13\n\x0b\x66iner_share\x18\x02 \x01(\x01\x12\x0f\n\x07has_ttl\x18\x46 \x01(\x08\"\x8b\x01\n\x04Node\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0f\n\x07\x61\x64\x64ress\x18\x02 \x01(\t\x12\x13\n\x0bshard_index\x18K \x01(\r\x12\x13\n\x0bshard_count\x18L \x01(\r\x12\x0e\n\x06serves\x18M \x01(\x08\x12*\n\ntransition\x18N \x01(\x0e\x32\x16.freshet.v1.Transition\"\x99\x01\n\x04Host\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0f\n\x07\x61\x64\x64ress\x18\x02 \x01(\t\x12\x13\n\x0bshard_index\x18\x03 \x01(\r\x12\x13\n\x0bshard_count\x18\x04 \x01(\r\x12\r\n\x05ready\x18\x05 \x01(\x08\x12\x0e\n\x06reason\x18\x06 \x01(\t\x12\x16\n\x0eunready_models\x18x \x03(\t\x12\x11\n\x08software\x18\x82\x01 \x01(\t*\x9b\x01\n\x0cReleaseState\x12\x1d\n\x19RELEASE_STATE_UNSPECIFIED\x10\x00\x12\x19\n\x15RELEASE_STATE_LOADING\x10\x01\x12\x1a\n\x16RELEASE_STATE_COMPLETE\x10\x02\x12\x1a\n\x16RELEASE_STATE_RETIRING\x10\x03\x12\x19\n\x15RELEASE_STATE_RETIRED\x10\x04*L\n\x04Role\x12\x14\n\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n\x0bROLE_ORIGIN\x10\x01\x12\x0e\n\nROLE_RELAY\x10\x02\x12\r\n\tROLE_HOST\x10\x03*d\n\x06\x46ormat\x12\x16\n\x12\x46ORMAT_UNSPECIFIED\x10\x00\x12\x0f\n\x0b\x46ORMAT_FP32\x10\x01\x12\x0f\n\x0b\x46ORMAT_FP16\x10\x02\x12\x0f\n\x0b\x46ORMAT_BF16\x10\x03\x12\x0f\n\x0b\x46ORMAT_INT8\x10\x04*d\n\tPrecision\x12\x19\n\x15PRECISION_UNSPECIFIED\x10\x00\x12\x13\n\x0fPRECISION_EXACT\x10\x01\x12\x13\n\x0fPRECISION_FIXED\x10\x02\x12\x12\n\x0ePRECISION_AUTO\x10\x03*X\n\nTransition\x12\x1a\n\x16TRANSITION_UNSPECIFIED\x10\x00\x12\x16\n\x12TRANSITION_JOINING\x10\x01\x12\x16\n\x12TRANSITION_LEAVING\x10\x02\x32Y\n\x10\x44irectoryService\x12\x45\n\x08\x44\x65scribe\x12\x1b.freshet.v1.DescribeRequest\x1a\x1c.freshet.v1.DescribeResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -23,16 +23,16 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'freshet.v1.directory_pb2', 
 if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1'
-  _globals['_RELEASESTATE']._serialized_start=1499
-  _globals['_RELEASESTATE']._serialized_end=1654
-  _globals['_ROLE']._serialized_start=1656
-  _globals['_ROLE']._serialized_end=1732
-  _globals['_FORMAT']._serialized_start=1734
-  _globals['_FORMAT']._serialized_end=1834
-  _globals['_PRECISION']._serialized_start=1836
-  _globals['_PRECISION']._serialized_end=1936
-  _globals['_TRANSITION']._serialized_start=1938
-  _globals['_TRANSITION']._serialized_end=2026
+  _globals['_RELEASESTATE']._serialized_start=1517
+  _globals['_RELEASESTATE']._serialized_end=1672
+  _globals['_ROLE']._serialized_start=1674
+  _globals['_ROLE']._serialized_end=1750
+  _globals['_FORMAT']._serialized_start=1752
+  _globals['_FORMAT']._serialized_end=1852
+  _globals['_PRECISION']._serialized_start=1854
+  _globals['_PRECISION']._serialized_end=1954
+  _globals['_TRANSITION']._serialized_start=1956
+  _globals['_TRANSITION']._serialized_end=2044
   _globals['_DESCRIBEREQUEST']._serialized_start=74
   _globals['_DESCRIBEREQUEST']._serialized_end=182
   _globals['_DESCRIBERESPONSE']._serialized_start=185
@@ -42,13 +42,13 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_SITE']._serialized_start=879
   _globals['_SITE']._serialized_end=934
   _globals['_TABLE']._serialized_start=937
-  _globals['_TABLE']._serialized_end=1138
-  _globals['_GRID']._serialized_start=1140
-  _globals['_GRID']._serialized_end=1198
-  _globals['_NODE']._serialized_start=1201
-  _globals['_NODE']._serialized_end=1340
-  _globals['_HOST']._serialized_start=1343
-  _globals['_HOST']._serialized_end=1496
-  _globals['_DIRECTORYSERVICE']._serialized_start=2028
-  _globals['_DIRECTORYSERVICE']._serialized_end=2117
+  _globals['_TABLE']._serialized_end=1156
+  _globals['_GRID']._serialized_start=1158
+  _globals['_GRID']._serialized_end=1216
+  _globals['_NODE']._serialized_start=1219
+  _globals['_NODE']._serialized_end=1358
+  _globals['_HOST']._serialized_start=1361
+  _globals['_HOST']._serialized_end=1514
+  _globals['_DIRECTORYSERVICE']._serialized_start=2046
+  _globals['_DIRECTORYSERVICE']._serialized_end=2135
 # @@protoc_insertion_point(module_scope)

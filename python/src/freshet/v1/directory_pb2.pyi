@@ -145,7 +145,7 @@ class Site(_message.Message):
     def __init__(self, name: _Optional[str] = ..., networks: _Optional[_Iterable[str]] = ..., subnets: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Table(_message.Message):
-    __slots__ = ("name", "format", "dimension", "retired", "precision", "grid", "loading", "options")
+    __slots__ = ("name", "format", "dimension", "retired", "precision", "grid", "loading", "options", "imported")
     NAME_FIELD_NUMBER: _ClassVar[int]
     FORMAT_FIELD_NUMBER: _ClassVar[int]
     DIMENSION_FIELD_NUMBER: _ClassVar[int]
@@ -154,6 +154,7 @@ class Table(_message.Message):
     GRID_FIELD_NUMBER: _ClassVar[int]
     LOADING_FIELD_NUMBER: _ClassVar[int]
     OPTIONS_FIELD_NUMBER: _ClassVar[int]
+    IMPORTED_FIELD_NUMBER: _ClassVar[int]
     name: str
     format: Format
     dimension: int
@@ -162,7 +163,8 @@ class Table(_message.Message):
     grid: Grid
     loading: bool
     options: bytes
-    def __init__(self, name: _Optional[str] = ..., format: _Optional[_Union[Format, str]] = ..., dimension: _Optional[int] = ..., retired: bool = ..., precision: _Optional[_Union[Precision, str]] = ..., grid: _Optional[_Union[Grid, _Mapping]] = ..., loading: bool = ..., options: _Optional[bytes] = ...) -> None: ...
+    imported: bool
+    def __init__(self, name: _Optional[str] = ..., format: _Optional[_Union[Format, str]] = ..., dimension: _Optional[int] = ..., retired: bool = ..., precision: _Optional[_Union[Precision, str]] = ..., grid: _Optional[_Union[Grid, _Mapping]] = ..., loading: bool = ..., options: _Optional[bytes] = ..., imported: bool = ...) -> None: ...
 
 class Grid(_message.Message):
     __slots__ = ("step", "finer_share", "has_ttl")
