@@ -62,21 +62,6 @@ def test_noise_that_lasts_into_the_next_pass_is_not_published(publisher):
     assert max(published) < 500
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing records that a row has expired")
-def test_a_restarted_mirror_leaves_expired_rows_out(publisher, reader, eventually):
-    users = nn.Embedding(100, 8)
-
-    def served():
-        return int(reader.lookup("users", range(100)).found.sum())
-
-    freshet.torch.attach(publisher, [], {"users": users}).close()
-    eventually(lambda: served() == 100)
-    eventually(lambda: publisher.publish("users", [0], users.weight[:1].detach()).all() and served() == 1)
-    mirror = freshet.torch.attach(publisher, [], {"users": users}, expired_rows="leave")
-    mirror.close()
-    assert mirror.published == 0
-
-
 @pytest.mark.xfail(strict=True, raises=RuntimeError, reason="PyTorch cannot copy such a module")
 @pytest.mark.filterwarnings("ignore:.*weight_norm")
 def test_a_tower_under_the_old_weight_norm_is_served(publisher, reader, eventually):

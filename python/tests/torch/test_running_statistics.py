@@ -1,5 +1,7 @@
 """A tower's own statistics change at each call and differ between ranks. Its checkpoints must be accepted even so."""
 
+import contextlib
+
 import pytest
 import torch
 import torch.distributed as dist
@@ -16,7 +18,7 @@ REFUSAL = "restarts without its checkpoint"
 
 @pytest.fixture(scope="module")
 def publisher():
-    tables = [{"name": "tower", "format": "fp32", "dense": True}]
+    tables = [{"name": "tower", "format": "fp32", "dense": True}, {"name": "videos", "format": "fp32", "dimension": 2}]
     with Cluster(tables) as cluster, Publisher(cluster.origin_addresses, "trainer") as publisher:
         yield publisher
 
@@ -70,6 +72,24 @@ def test_parameters_do_not_speak_for_a_buffer_that_their_load_did_not_fill(publi
         tower.load_state_dict(checkpoint, strict=False)
     with pytest.raises(ValueError, match=f"'mean'.*{REFUSAL}"):
         run(publisher, tower)
+
+
+@pytest.mark.parametrize("tower_trains", [True, False])
+def test_only_trained_parameters_speak_for_a_table_that_was_frozen_at_the_save(publisher, tower_trains):
+    def new_model():
+        return nn.ModuleDict({"tower": new_tower(), "videos": nn.Embedding(5, 2)})
+
+    model, restarted = new_model(), new_model()
+    with freshet.torch.attach(publisher, [], model, other_run="replace"), torch.no_grad():
+        model.tower.mean += 1
+        model.tower.weight += tower_trains
+        checkpoint = {name: tensor.clone() for name, tensor in model.state_dict().items()}
+        model.videos.weight += 1
+    if tower_trains:
+        restarted.load_state_dict(checkpoint)
+    restarted.tower.mean += 0.01
+    with contextlib.nullcontext() if tower_trains else pytest.raises(ValueError, match=f"'videos'.*{REFUSAL}"):
+        freshet.torch.attach(publisher, [], restarted).close()
 
 
 @pytest.mark.xfail(strict=True, raises=ValueError, reason="only parameters that have changed speak for buffers")
