@@ -16,14 +16,13 @@ from numpy.typing import NDArray
 Sketch: TypeAlias = dict[str, Any]
 
 #: Value i goes to the sum i % _SUMS, so a tensor that has no more values than this is compared value by value.
-#: It is a prime, so that each sum has values of every column.
-_SUMS = 251
+_SUMS = 8
 #: A mask's -1e9 is an infinity in float16. So values are summed as cut off at each limit that both types can hold.
 _LIMITS = 6e4, 3e38
 #: How far two devices may disagree. A sine at position 5,000 has 5,000 times the error of its frequency.
 _LEAST_ROUNDING = 2.0**-13
 #: So many values are widened at a time.
-_CHUNK = _SUMS << 10
+_CHUNK = 1 << 18
 
 
 def sketch_of(tensor: torch.Tensor) -> Sketch:
