@@ -11,4 +11,4 @@
 **Cost.** In that case a ranker again misses a table that the import had left empty. Refusing would not protect it: it has no release left to serve, and one that is started anew misses the table too.
 Noting the empty tables at each first load would close this. It was not built, since it makes a ranker's start wait for tables that it never reads.
 
-**Tests.** `TestTowersLeaveARetiredImportWhoseModelTheyReadInPart` and `test_after_a_retired_import` stayed with base before the fix. The latter's second case is expected to fail.
+**Tests.** `TestTowersLeaveARetiredImportWhoseModelTheyReadInPart` and `test_after_a_retired_import` stayed with base before the fix. The latter's second case failed until [the second fix of 1586](1586-extra-table-after-an-import.md), which removed most of that cost.

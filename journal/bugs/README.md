@@ -539,7 +539,10 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1244: [A frozen layer outside the towers was served untrained](1244-frozen-layer-served-untrained.md)
 - 1245: [Changes in place to a tensor in `fixed` were never served](1245-fixed-tensor-changes-not-served.md)
 - 1246: [A slow call scored with a tower that had passed the bound](1246-slow-call-ends-past-the-bound.md)
+- 1249: [A buffer that differs a little is served, and so is noise that lasts two passes](1249-small-or-lasting-changes.md) (open)
+- 1250: [A restarted mirror brought expired rows back, and a dead rank's rows expire](1250-expired-rows-and-restarts.md) (fixed in part)
 - 1252: [A function named `train_step(optimizer, ...)` stopped the mirror](1252-training-function-taken-for-an-optimizer.md)
+- 1253: [A large vocabulary in the model stalls a `Ranker`](1253-vocabulary-stalls-the-ranker.md) (open)
 - 1254: [An idle `Ranker` grew without bound](1254-idle-ranker-grows.md)
 - 1255: [The live run's own checkpoint was refused](1255-own-checkpoint-refused.md)
 - 1301: [`freshet_wait` returned rows that had passed the bound](1301-wait-returns-stale-rows.md)
@@ -626,7 +629,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1574: [A fork from before the upgrade passed for an ancestor](1574-fork-from-before-the-upgrade.md) (fixed in part)
 - 1590: [A restart without a checkpoint reset a tower that learns in buffers](1590-restart-resets-a-towers-buffers.md)
 - 1591: [A restart with an empty vocabulary deleted the live model](1591-empty-vocabulary-deletes-the-model.md)
-- 1592: [A file of untrained weights replaced the live model](1592-file-of-first-weights-replaces-the-model.md) (fixed in part)
+- 1592: [A file of untrained weights replaced the live model](1592-file-of-first-weights-replaces-the-model.md)
 - 1593: [A sharded job that was replaced made its checkpoints its successor's](1593-replaced-job-vouches-for-itself.md)
 - 1594: [Under `max_norm` an evaluation stopped the mirror, and solved rows stayed unpublished](1594-watchdog-and-max-norm.md)
 - 1595: [A checkpoint that was saved before a mirror's first step was refused](1595-checkpoint-before-the-first-step.md)
@@ -636,13 +639,14 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1610: [A load lands over a later batch whose answer was lost](1610-load-lands-over-a-batch-in-doubt.md)
 - 1620: [A ranker never left an imported release that had been retired](1620-ranker-never-leaves-a-retired-import.md)
 - 1621: [A load in eval mode spoiled a fixed weight](1621-load-in-eval-spoils-a-fixed-weight.md)
-- 1622: [More updates of a cast buffer were undone](1622-more-updates-of-a-cast-buffer-undone.md) (fixed in part)
+- 1622: [More updates of a cast buffer were undone](1622-more-updates-of-a-cast-buffer-undone.md)
 - 1623: [A second host's longer validity hid newer towers](1623-second-host-hides-newer-towers.md)
 - 1640: [A tower with running statistics was refused at its restart](1640-running-statistics-refuse-a-restart.md)
 - 1641: [A module with a `ShardedTensor` could not be saved](1641-sharded-tensor-cannot-be-saved.md)
 - 1642: [A frozen tower with running statistics is refused at its restart](1642-frozen-tower-with-statistics-is-refused.md) (open)
 - 1650: [Trained parameters proved buffers that their load had not filled](1650-parameters-prove-buffers-that-were-not-loaded.md)
-- 1651: [A tower's statistics spoil the proof of a table that was frozen at the save](1651-statistics-spoil-a-frozen-tables-proof.md) (open)
+- 1651: [A tower's statistics spoil the proof of a table that was frozen at the save](1651-statistics-spoil-a-frozen-tables-proof.md)
+- 1720: [A long table of sines from another device is refused](1720-long-table-of-sines-refused.md) (open)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

@@ -28,7 +28,7 @@ class WithSines(nn.Linear):
         self.sines[0] += difference
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a sketch cannot show so small a difference")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="1249: a sketch cannot show so small a difference")
 def test_a_large_buffer_that_differs_in_one_place_is_refused(publisher, reader, eventually):
     freshet.torch.attach(publisher, [], {"tower": WithSines(0)}).close()
     eventually(lambda: freshet.torch.load_dense(reader, "tower", WithSines(0)))
@@ -36,7 +36,7 @@ def test_a_large_buffer_that_differs_in_one_place_is_refused(publisher, reader, 
         freshet.torch.load_dense(reader, "tower", WithSines(0.01))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a part of the step")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="1249: the next test makes the same writes")
 def test_noise_that_lasts_into_the_next_pass_is_not_published(publisher):
     first, tower, published = nn.Embedding(5, 8), nn.Linear(8, 1), [0.0]
     optimizer = torch.optim.SGD([*first.parameters(), *tower.parameters()], lr=0.01)
@@ -60,6 +60,54 @@ def test_noise_that_lasts_into_the_next_pass_is_not_published(publisher):
             if number % 2 and max(published) > 500:
                 break
     assert max(published) < 500
+
+
+def test_an_edit_inside_a_pass_that_is_meant_to_stay_is_published(publisher, reader, eventually):
+    """Until its second pass has begun, this trainer does all that the one above does."""
+    first, tower, served = nn.Embedding(5, 8), nn.Linear(8, 1), nn.Linear(8, 1)
+    optimizer = torch.optim.SGD([*first.parameters(), *tower.parameters()], lr=0.01)
+    with freshet.torch.attach(publisher, optimizer, {"users": first, "tower": tower}, dense_every=0.05):
+        vectors = first(torch.arange(5))
+        tower.bias.data += 1000
+        tower(vectors).tanh().mean().backward()
+        optimizer.step()
+        first(torch.arange(5))
+        eventually(lambda: freshet.torch.load_dense(reader, "tower", served) and served.bias > 500)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="1250: it sends what a trainer with idle ids sends")
+def test_the_rows_of_a_dead_rank_do_not_expire(publisher, reader, eventually):
+    def train(ids):
+        return publisher.publish("users", ids, np.ones((len(ids), 8), np.float32)).all()
+
+    def has(id):
+        return reader.lookup("users", [id]).found[0]
+
+    idle, of_the_dead_rank = 0, 1
+    train([of_the_dead_rank])
+    for _ in range(2):  # The second outlasts a group that lags.
+        train([idle])
+        eventually(lambda: has(idle))
+        eventually(lambda: train(range(2, 16)) and not has(idle))
+    assert has(of_the_dead_rank)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="1253: each refresh copies it twice, in Python")
+def test_a_refresh_does_not_copy_a_vocabulary_entry_by_entry(publisher, reader, eventually):
+    class Name(str):
+        copies = 0
+
+        def __deepcopy__(self, _):
+            Name.copies += 1
+            return self
+
+    model = nn.Linear(8, 1)
+    model.ids_by_name = {Name(number): number for number in range(100)}
+    freshet.torch.attach(publisher, [], {"tower": model}).close()
+    eventually(lambda: freshet.torch.load_dense(reader, "tower", nn.Linear(8, 1)))
+    ranker, Name.copies = freshet.torch.Ranker(reader, model, {"tower": model}, every=3600), 0
+    ranker.refresh()
+    assert Name.copies == 0
 
 
 @pytest.mark.xfail(strict=True, raises=RuntimeError, reason="PyTorch cannot copy such a module")

@@ -8,9 +8,9 @@ import torch
 from freshet.torch.sketches import are_alike, sketch_of
 
 
-def sines(dtype):
+def sines(dtype, positions=5000):
     frequencies = torch.exp(torch.arange(64, dtype=dtype) * (-9.21 / 64))
-    return (torch.arange(5000, dtype=dtype)[:, None] * frequencies).sin().float()
+    return (torch.arange(positions, dtype=dtype)[:, None] * frequencies).sin().float()
 
 
 def alike(trainers, rankers):
@@ -42,6 +42,11 @@ def test_sines_from_another_device_are_alike_and_one_other_value_is_not():
     assert alike(ours, theirs)
     theirs[7, 7] += 0.1
     assert not alike(ours, theirs)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="1720: a sine's error grows with its position")
+def test_a_long_table_of_sines_from_another_device_is_alike():
+    assert alike(sines(torch.float32, 32768), sines(torch.float64, 32768))
 
 
 def test_integers_are_compared_exactly_and_complex_numbers_in_both_parts():

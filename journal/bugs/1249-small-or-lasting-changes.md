@@ -1,0 +1,30 @@
+# 1249: A buffer that differs a little is served, and so is noise that lasts two passes
+
+**Open.** Both are wrong answers. A model that tested the known issues reproduced them.
+
+## The buffer
+
+**How it shows.** A ranker's non-persistent table of 320,000 sines differs from its trainer's by 0.01 in one place, and is served. [The sketch](724-unsaved-buffer-changed-before-attach.md) has eight sums, and that passes for rounding.
+
+**The attempt.** The commit "Try 251 sums in a buffer's sketch" gave it more, and the next took them out. A sound ranker here is a table of sines that was computed in float64, against the trainer's in float32, in seven widths from 16 to 128.
+
+| sums | bytes with each publish of the tower | least of 0.1, 0.01 and 0.001 seen in 320,000 values | in 3,200,000 | sound rankers refused, of 7, at 8,192, 16,384 and 32,768 positions |
+|---|---|---|---|---|
+| 8 | 560 | 0.1 | none | 0, 1, 5 |
+| 256 | 8,700 | 0.01 | 0.1 | 3, 7, 7 |
+| 251 | 8,676 | 0.01 | 0.1 | 0, 3, 7 |
+
+It passes the test, but only moves the limit, by the square root of its size. And it refuses more sound rankers. The trial also found [1720](1720-long-table-of-sines-refused.md).
+
+**No comparison can be right,** even of all the values. At 131,072 positions those two sound tables differ by 0.007. A ranker that has the very same values by mistake must be refused, and this one served.
+Only sending the trainer's values serves both rightly. That is what `persistent=True` does. Doing it unasked would send each mask with every publish, or need a new kind of row, and was not built.
+
+## The noise
+
+**How it shows.** A trainer adds 1,000 to a bias after a pass has begun, steps, and takes it off after the next pass has begun. Hosts serve the noisy bias.
+
+**No rule can fix it.** A second trainer makes the same write at the same point, and means it to stay, as models do that clamp or renormalise a weight inside `forward`. Until the next pass has begun, both have made the same calls with the same values.
+Let both pause there. The second's step must be published, and the first's must not. Waiting for more passes does not help, since the noise can last one more. Refusing all writes inside a pass stops the second, which is an ordinary program.
+Only the trainer can say which it is, by `mirror.step()` blocks.
+
+**Tests.** `test_a_large_buffer_that_differs_in_one_place_is_refused` and `test_noise_that_lasts_into_the_next_pass_is_not_published` are expected to fail. `test_an_edit_inside_a_pass_that_is_meant_to_stay_is_published` is the second trainer.
