@@ -77,9 +77,8 @@ def _name_of_this_save(module: nn.Module, own_name: int) -> int:
 
 def _with_digests(name: int, module: nn.Module, values: Mapping[str, Any]) -> int:
     """Binds a save's name to its values of the module's weights, which also shows the writes that are not counted."""
-    pairs = [(weight, values.get(key)) for key, weight in weights_of(module).items()]
-    plain = [value for weight, value in pairs if is_plain(value) and is_plain(weight) and value.dtype in _DIGESTED]
-    return digest_of_all([name, *map(digest_of, plain)])
+    saved = [values[key] for key, weight in weights_of(module).items() if key in values and is_plain(weight)]
+    return digest_of_all([name, *(digest_of(each) for each in saved if is_plain(each) and each.dtype in _DIGESTED)])
 
 
 class ModuleLineage:
