@@ -125,7 +125,7 @@ func (s *Service) judge(now time.Duration, in *tenure, p *proposal) error {
 	isRefused, done := verdict.Action != overtaking.Log, p.done
 	if isRefused {
 		s.rounds.contest(now)
-		p.joined = nil
+		p.joined, p.first = nil, nil
 	}
 	p.done = func(outcome ledger.Outcome) {
 		if verdict.Answered != nil {
