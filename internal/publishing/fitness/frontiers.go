@@ -37,7 +37,7 @@ func (f *frontiers) examine(now time.Duration, own Vitals, peers []*Report) map[
 		var ownAges, otherAges []time.Duration
 		for group, age := range byGroup {
 			switch {
-			case age < 0:
+			case age < 0, slices.Contains(own.Hindered, group):
 			case slices.Contains(own.Groups, group):
 				ownAges = append(ownAges, age)
 			default:

@@ -187,6 +187,7 @@ func (j *Judge) countDepositions(now time.Duration, deposed bool) {
 
 // observe updates every symptom. Those of which there is no news, such as a link that nobody has now, fade.
 func (j *Judge) observe(now time.Duration, own Vitals, peers []*Report) {
+	own.Commit -= own.Excused // the others still compare themselves with all of it
 	overloaded := isOverloaded(own, peers)
 	findings := map[string]finding{
 		"pauses":      examineRunning(own, peers, overloaded),

@@ -31,7 +31,7 @@ type wait struct {
 }
 
 var waits = []wait{
-	{"disk", func(v Vitals) time.Duration { return v.Disk }, 200 * time.Millisecond, 1500 * time.Millisecond,
+	{"disk", func(v Vitals) time.Duration { return v.Disk }, harmlessDisk, 1500 * time.Millisecond,
 		"writes to its disk waited %v, against %v on the other origin nodes"},
 	{"commit", commitWait, harmlessCommit, 2 * time.Second,
 		"publishes to its groups waited %v, against %v on the other origin nodes"},
@@ -39,7 +39,15 @@ var waits = []wait{
 		"it was %v behind its groups' leaders and not gaining, against %v for the other origin nodes"},
 }
 
-const harmlessCommit = time.Second
+const harmlessDisk, harmlessCommit = 200 * time.Millisecond, time.Second
+
+// Hinders reports whether a follower, by its own account, is in no state to keep up with a leader. A group commits as quickly
+// as its quicker follower. So if all of them hinder it, its waits say nothing of the leader, and none of them would lead it better.
+func (r *Report) Hinders(leader *Report) bool {
+	v := r.Vitals
+	return r.State == Sick || v.Disk > harmlessDisk || v.Running < steady && leader.Vitals.Running >= steady ||
+		v.Slowdown.FarExceeds(leader.Vitals.Slowdown) || v.isRobbedBeside(leader.Vitals, muchSlower)
+}
 
 // commitWait does not let a node that leads nothing pass for a quick leader.
 func commitWait(v Vitals) time.Duration {

@@ -60,7 +60,7 @@ func (j *Judge) Glance(now time.Duration, sample Sample, others func() map[strin
 	}
 	pace, previous, before := present.paceSince(s.glanced), s.glanced, s.waited
 	// A very slow node finishes nothing in so short a time, so what is still waiting counts too.
-	pace.Publish = max(pace.Publish, sample.Commit-routineCommit)
+	pace.Publish = max(pace.Publish, sample.Commit-sample.Excused-routineCommit)
 	if pace.Publish == 0 && s.strained > 0 && now-s.glanced.at < interval {
 		return nil, false
 	}

@@ -17,6 +17,9 @@ type Vitals struct {
 	Stolen float64 `json:",omitempty"`
 	// Disk, Commit and Follow are the means of a [Sample]'s. Follow is zero while the node is catching up.
 	Disk, Commit, Follow time.Duration
+	// Excused is the mean of a [Sample]'s, and Hindered is the last one's.
+	Excused  time.Duration `json:"-"`
+	Hindered []int         `json:"-"`
 	// Pace is how quickly it has worked.
 	Pace Pace `json:",omitzero"`
 	// HoldsBack says that publishes were waiting for it to take them. The [Recorder] leaves it to its caller.
@@ -71,6 +74,10 @@ type Sample struct {
 	Disk time.Duration
 	// Commit is how long a publish has been waiting, in the slowest group that it leads.
 	Commit time.Duration
+	// Hindered lists the groups that it leads, and in which every follower [Report.Hinders] it.
+	// Excused is how much shorter Commit would be without the time for which groups have been so.
+	Hindered []int
+	Excused  time.Duration
 	// Follow is how long it has lacked committed entries, in the quickest group that it follows.
 	// MissingEntries is how many it lacks in all of those groups.
 	Follow         time.Duration
@@ -125,6 +132,7 @@ func (r *Recorder) Add(now time.Duration, sample Sample) {
 	r.samples++
 	r.sum.Disk += sample.Disk
 	r.sum.Commit += sample.Commit
+	r.sum.Excused += sample.Excused
 	r.sum.Follow += sample.Follow
 	r.sum.Share += sample.Share
 }
@@ -140,6 +148,8 @@ func (r *Recorder) Take(connections map[string][]budget.Progress, budgets map[st
 		Running:     1 - r.pauses.Share(),
 		Disk:        r.sum.Disk / samples,
 		Commit:      r.sum.Commit / samples,
+		Excused:     r.sum.Excused / samples,
+		Hindered:    r.last.Hindered,
 		Pace:        r.last.Work.paceSince(r.first.Work, max(r.sampled-r.began, interval)),
 		InTouch:     r.last.InTouch,
 		Publishers:  r.last.Publishers,

@@ -123,7 +123,7 @@ func (m *member) apply(now time.Duration, message *raftpb.Message) {
 			m.applyMembership(now)
 		}
 		if r := m.leadership; r != nil && len(r.proposals) > 0 && r.proposals[0].index == e.GetIndex() {
-			timed.proposedAt = append(timed.proposedAt, r.proposals[0].at)
+			timed.proposedAt = append(timed.proposedAt, max(r.proposals[0].at, r.hinderedAt))
 			waiting[i], r.proposals = r.proposals[0].done, r.proposals[1:]
 		}
 	}

@@ -212,7 +212,7 @@ func (n *Node) dateWrites(now time.Duration) {
 type timedApply struct {
 	asFollower bool
 	bytes      int64
-	// proposedAt has the times of the entries that somebody waits for.
+	// proposedAt has the times of the entries that somebody waits for, or else when their followers last hindered them.
 	proposedAt []time.Duration
 	// took is for how long the machine worked on them.
 	took time.Duration
@@ -238,6 +238,7 @@ func (n *Node) Sample(now time.Duration) fitness.Sample {
 		sample.Disk = now - n.writingSince
 	}
 	var lags []time.Duration
+	var ownWait time.Duration
 	for _, g := range n.groups {
 		if m := g.member; m != nil && m.leadership == nil && g.known.Seats[0].Node == g.name() {
 			sample.Awaited = append(sample.Awaited, g.number)
@@ -246,6 +247,10 @@ func (n *Node) Sample(now time.Duration) fitness.Sample {
 		case m == nil || m.phase != running || m.admission == silent:
 		case m.leadership != nil:
 			sample.Commit = max(sample.Commit, m.leadership.commitWait(now))
+			ownWait = max(ownWait, min(m.leadership.commitWait(now), now-m.leadership.hinderedAt))
+			if m.leadership.isHindered {
+				sample.Hindered = append(sample.Hindered, g.number)
+			}
 			if !m.leadership.hasSoundHeir(now) {
 				sample.Heirless = append(sample.Heirless, g.number)
 			}
@@ -261,6 +266,7 @@ func (n *Node) Sample(now time.Duration) fitness.Sample {
 			sample.MissingEntries += m.confirmations.confirmed[len(m.confirmations.confirmed)-1].index - min(m.handed.Index, m.confirmations.confirmed[len(m.confirmations.confirmed)-1].index)
 		}
 	}
+	sample.Excused = sample.Commit - ownWait
 	if g := n.trialGroup(); g != nil {
 		sample.AwaitsGroup = !slices.Contains(sample.Groups, g.number)
 	}
@@ -268,6 +274,23 @@ func (n *Node) Sample(now time.Duration) fitness.Sample {
 		sample.Follow = slices.Min(lags) // if only some groups lag, their leader is the likelier cause
 	}
 	return sample
+}
+
+// noteHindrance finds whether the group's waits are its followers' doing: some have lately reported, and all of those hinder this node.
+func (l *leadership) noteHindrance(now time.Duration) {
+	n, hindering, sound := l.member.node, 0, 0
+	for _, s := range l.member.membership.Seats {
+		switch heard := n.othersFitness[s.Node]; {
+		case !s.Voter || n.fitness == nil || heard.report == nil || now-heard.at >= absence:
+		case heard.report.Hinders(n.fitness):
+			hindering++
+		default:
+			sound++
+		}
+	}
+	if l.isHindered = hindering > 0 && sound == 0; l.isHindered {
+		l.hinderedAt = now
+	}
 }
 
 // commitWait is how long a leader's oldest publish, or its next proof of freshness, has been waiting.

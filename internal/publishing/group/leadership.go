@@ -48,6 +48,9 @@ type leadership struct {
 	fitAt, transferUntil time.Duration
 	// heir is the member that the last handover was to.
 	heir uint64
+	// hinderedAt is the last tick at which every follower hindered it, and isHindered says that this was the latest.
+	hinderedAt time.Duration
+	isHindered bool
 	// aloneAt is the last tick at which every other voter that answered was unfit too, or behind.
 	aloneAt time.Duration
 	// awaitHeirUntil is the end of the last stretch in which it held proposals back for a member that was behind.
@@ -106,6 +109,7 @@ func (l *leadership) lead(now time.Duration) {
 	}
 	l.tickStreams(now)
 	l.promote()
+	l.noteHindrance(now)
 	if !m.unfit() {
 		l.fitAt = now
 	} else if !l.hasElectableHeir(now) {
