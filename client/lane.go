@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -46,6 +45,8 @@ type part struct {
 	// inFlight is how many parts were in flight once its newest copy had been sent, and tripBefore the lane's lastTrip then.
 	inFlight   int
 	tripBefore time.Duration
+	// after is the lane's lastFlight then.
+	after flight
 	// isProbe marks a part that changes no row, which the lane made itself; see in_doubt.go.
 	isProbe bool
 	// isWatched says that an earlier load must know if it has landed. If it fails in doubt, inquiry finds out.
@@ -65,7 +66,7 @@ type part struct {
 
 func (p *part) finish(answer *freshetv1.PublishToGroupResponse, err error) {
 	if p.allowed > 0 {
-		p.lane.allowance.Release(p.allowed)
+		p.lane.allowance.give(p.allowed)
 	}
 	p.rows, p.answer, p.err = nil, answer, err
 	p.batch.finish(p.number)
@@ -87,7 +88,7 @@ type lane struct {
 	// stampSum is the checksum of a stamp with no sequence.
 	stampSum uint64
 	// allowance is shared by all the lanes of a publisher.
-	allowance *semaphore.Weighted
+	allowance *allowance
 	// leaders and leaderClock are set by run.
 	leaders     *leader.Finder
 	leaderClock *leader.Clock
@@ -117,6 +118,8 @@ type lane struct {
 	pace     pace
 	lastTrip time.Duration
 	node     *grpc.ClientConn
+	// lastFlight is that of the part before those in flight, or an empty one that ends as the first of them was sent.
+	lastFlight flight
 	// failedInDoubtUntil is the latest inDoubtUntil of the parts that have left with an error.
 	failedInDoubtUntil time.Duration
 	// lastFailed is the highest sequence among those, and lastAcknowledged the highest that the group has published.
@@ -128,18 +131,24 @@ type lane struct {
 // await releases the lock until ready is true. It reports false if ctx ends first.
 func (l *lane) await(ctx context.Context, ready func() bool) bool {
 	for ctx.Err() == nil && !ready() {
-		if l.changed == nil {
-			l.changed = make(chan struct{})
-		}
-		changed := l.changed
-		l.mu.Unlock()
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-		l.mu.Lock()
+		l.awaitChange(ctx, nil)
 	}
 	return ctx.Err() == nil
+}
+
+// awaitChange releases the lock until the lane changes, ctx ends, or other is closed, which may be nil.
+func (l *lane) awaitChange(ctx context.Context, other <-chan struct{}) {
+	if l.changed == nil {
+		l.changed = make(chan struct{})
+	}
+	changed := l.changed
+	l.mu.Unlock()
+	defer l.mu.Lock()
+	select {
+	case <-changed:
+	case <-other:
+	case <-ctx.Done():
+	}
 }
 
 // change makes an edit, and drops the unsent parts that nobody waits for.
@@ -345,9 +354,11 @@ func (l *lane) Next() *freshetv1.PublishToGroupRequest {
 	if l.sent > 0 {
 		// If a change of leader lost that part, this one must not land and shut it out.
 		request.After = l.parts[l.sent-1].sequence
+	} else {
+		l.lastFlight = flight{p.sentAt, p.sentAt}
 	}
 	l.sent++
-	p.inFlight, p.tripBefore = l.sent, l.lastTrip
+	p.inFlight, p.tripBefore, p.after = l.sent, l.lastTrip, l.lastFlight
 	l.sentBytes += len(p.rows.Values)
 	return request
 }
@@ -422,7 +433,8 @@ func (l *lane) Take(received leader.Answer) error {
 		err = errRefused
 	default:
 		l.leaderClock.Hear(answer.Now)
-		l.roundTrip = leader.Now() - l.parts[0].sentAt
+		l.lastFlight = flight{l.parts[0].sentAt, leader.Now()}
+		l.roundTrip = l.lastFlight.answeredAt - l.lastFlight.sentAt
 		l.learn(paceShownBy(l.parts[0], l.roundTrip), l.roundTrip)
 		l.remove(0, answer, nil)
 		l.timeout, l.owedSince = 2*l.owedFor(), leader.Now()

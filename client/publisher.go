@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -109,9 +108,9 @@ func NewPublisher(ctx context.Context, origins []string, writer string, options 
 	}
 	life, stop := context.WithCancel(context.Background())
 	p := &Publisher{origin: origin, life: life, stop: stop, writer: writer}
-	allowance := semaphore.NewWeighted(overflowBytes)
+	shared := new(allowance)
 	for group := range origin.shape.Groups {
-		l := &lane{group: group, writer: writer, epoch: epoch, stampSum: batch.NewStamp(writer, epoch).Checksum, allowance: allowance}
+		l := &lane{group: group, writer: writer, epoch: epoch, stampSum: batch.NewStamp(writer, epoch).Checksum, allowance: shared}
 		p.lanes = append(p.lanes, l)
 		p.active.Go(func() { l.run(life, origin.leaders) })
 	}

@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/larkfeed/freshet/internal/network/leader"
 )
 
@@ -106,15 +104,8 @@ func (l *lane) push(p *part, way *passage, unsent *offers) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	p.lane = l
-	mayEnter := func() bool {
-		if l.closed || way.isClear() && (l.hasRoom() || p.takeAllowance(l.allowance)) {
-			return true
-		}
-		unsent.flush() // the parts for other nodes need not wait for this one
-		return false
-	}
 	switch {
-	case !l.await(p.ctx, mayEnter):
+	case !l.awaitEntry(p, way, unsent):
 		p.finish(nil, p.abandoned())
 	case l.closed:
 		p.finish(nil, errClosed)
@@ -151,13 +142,31 @@ func (l *lane) offer() bool {
 	return true
 }
 
-// takeAllowance reports whether a part may wait behind a full window. A load's rows may not:
-// they would use the room that is kept for training, and cross the links long after their grant.
-func (p *part) takeAllowance(allowance *semaphore.Weighted) bool {
-	size := int64(partOverhead + 8*p.batch.parts + len(p.rows.Values) + 8*(len(p.rows.Ids)+len(p.rows.Deletes)) + 4*len(p.rows.Importance))
-	if p.rows.Bulk || !allowance.TryAcquire(size) {
-		return false
+// awaitEntry releases the lock until a part may enter, or the lane is closed. It reports false if the part's context ends first.
+//
+// A load's rows may not wait behind a full window: they would use the room that is kept for training, and cross the links long after their grant.
+func (l *lane) awaitEntry(p *part, way *passage, unsent *offers) bool {
+	for p.ctx.Err() == nil {
+		var freed <-chan struct{}
+		switch {
+		case l.closed:
+			return true
+		case !way.isClear():
+		case l.hasRoom():
+			return true
+		case !p.rows.Bulk:
+			if freed = l.allowance.take(p.size()); freed == nil {
+				p.allowed = p.size()
+				return true
+			}
+		}
+		unsent.flush() // the parts for other nodes need not wait for this one
+		l.awaitChange(p.ctx, freed)
 	}
-	p.allowed = size
-	return true
+	return false
+}
+
+// size is about what a part takes in memory.
+func (p *part) size() int64 {
+	return int64(partOverhead + 8*p.batch.parts + len(p.rows.Values) + 8*(len(p.rows.Ids)+len(p.rows.Deletes)) + 4*len(p.rows.Importance))
 }

@@ -41,15 +41,23 @@ type pace struct {
 	roundTrip time.Duration
 }
 
+// flight is when a part was sent, and when it was acknowledged.
+type flight struct{ sentAt, answeredAt time.Duration }
+
 // paceShownBy takes a part that has just been acknowledged.
+//
+// The parts ahead of it may have been nearly through when it was sent, so its own round trip can flatter the path many times over.
+// They all count as taking as long as they took to be sent or to be answered, whichever is longer.
 func paceShownBy(p *part, roundTrip time.Duration) pace {
-	flight := longestFlight
+	allowed := longestFlight
 	if timeout := p.batch.timeout; timeout > 0 {
-		flight = min(flight, timeout/2)
+		allowed = min(allowed, timeout/2)
 	}
-	window := (time.Duration(p.inFlight)*flight + roundTrip - 1) / max(roundTrip, 1)
+	took := max(p.sentAt-p.after.sentAt, p.sentAt+roundTrip-p.after.answeredAt, 1)
+	window := (time.Duration(p.inFlight)*allowed + took - 1) / took
 	window = min(max(window, leastWindow), laneSequences)
-	return pace{window: int(window), roundTrip: max(roundTrip, roundTrip*window/time.Duration(p.inFlight))}
+	took = min(took, mostSlowdown*roundTrip) // or the parts ahead would pass their stall on
+	return pace{window: int(window), roundTrip: max(took, took*window/time.Duration(p.inFlight))}
 }
 
 // learn takes what the oldest part has shown by its answer or its timeout.

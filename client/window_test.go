@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -44,7 +43,7 @@ func TestAWindowThatGrowsExpectsALongerRoundTrip(t *testing.T) {
 
 func TestALaneSendsNoMoreThanItsWindow(t *testing.T) {
 	for known, want := range map[int]int{0: firstWindow, 3: 3, 100: laneSequences} {
-		l := &lane{leaderClock: &leader.Clock{}, allowance: semaphore.NewWeighted(overflowBytes), pace: pace{window: known}}
+		l := &lane{leaderClock: &leader.Clock{}, allowance: new(allowance), pace: pace{window: known}}
 		for range 100 {
 			pushEmpty(t.Context(), l)
 		}

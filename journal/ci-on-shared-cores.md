@@ -8,7 +8,7 @@ One run of CI, on `a55ca759`, shared its 32 cores with other clusters and tests.
 | `test_a_mirror_refuses_a_table_that_has_another_layout_of_its_size` | It expected the refusal from `close`. Since the fix of 1425 it comes from `attach`, as the manual always said. |
 | `TestRegionsThatAreAwayDoNotFillTheOriginsDisks` | It got 0.8 of the 1.7 cores that it uses, and reached its deadline. On two cores of its own it passed in 68 s. |
 | `TestASmallBurstMultipliesTheRateThatTheSearchSet` | Its cores were 99% busy, and the lab called the run void. |
-| `TestCallersThatTimeOutLeaveTheOthersHalfOfThePath` | 46 publishes succeeded, where it demands 50 of about 100. In 20 runs each beside other work, `4783cbfe` had from 60 to 108, and the new code from 55 to 104. The dips were not traced. |
+| `TestCallersThatTimeOutLeaveTheOthersHalfOfThePath` | 46 publishes succeeded, where it demands 50 of about 100. In 20 runs each beside other work, `4783cbfe` had from 60 to 108, and the new code from 55 to 104. The dips were later [traced and mended](bugs/1681-a-window-grew-on-a-flattering-round-trip.md). |
 
 The last three are unchanged, and so can still fail on a machine that is short of CPU.
 

@@ -603,6 +603,10 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1511: [A removed region kept an earlier, longer bound in force](1511-removed-region-keeps-a-bound.md)
 - 1530: [A signal's handler that joined a worker thread made that thread's publish time out](1530-handler-that-joins-a-worker.md)
 - 1341: [A stalled group stopped its leader's other groups](1341-stalled-group-stops-its-leaders-other-groups.md)
+- 1344: [A stalled group logged its rows twice](1344-stalled-group-logs-its-rows-twice.md)
+- 1345: [`Submit` stayed blocked with nothing waiting](1345-submit-stays-blocked-with-nothing-waiting.md)
+- 1680: [A leader was called sick for its followers' stall](1680-leader-is-blamed-for-its-followers.md)
+- 1681: [A lane's window grew on a round trip that flattered its path](1681-a-window-grew-on-a-flattering-round-trip.md)
 - 1531: [Under overload, tickets lapsed before they were used](1531-tickets-lapse-under-overload.md)
 - 1532: [A plain `Publish` could take a copy for each group](1532-plain-publish-takes-a-copy-for-each-group.md)
 - 1540: [A busy layer's log took 175 times its size of a relay's disk](1540-a-busy-layer-fills-a-relays-disk.md)

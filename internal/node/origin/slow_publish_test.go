@@ -2,8 +2,6 @@ package origin
 
 import (
 	"context"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,41 +45,6 @@ func TestAPublishThatIsSlowerThanItsFirstExpiryGetsThrough(t *testing.T) {
 	if _, err := publisher.Publish(ctx, items(1, 1)); err != nil {
 		t.Error(err)
 	}
-}
-
-// The path carries 20 publishes a second. In order of arrival, each caller's turn would come when its time was nearly up.
-func TestCallersThatTimeOutLeaveTheOthersHalfOfThePath(t *testing.T) {
-	_, address := startOrigin(t)
-	slow := func(ctx context.Context, d *grpc.StreamDesc, c *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
-		stream, err := open(ctx, d, c, method, options...)
-		return narrowStream{stream, 50 * time.Millisecond}, err
-	}
-	publisher := openWriter(t, address, "hurried", grpc.WithChainStreamInterceptor(slow))
-	var callers sync.WaitGroup
-	var succeeded atomic.Int32
-	for range 500 {
-		time.Sleep(10 * time.Millisecond)
-		callers.Go(func() {
-			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-			defer cancel()
-			if _, err := publisher.Publish(ctx, items(1, 1)); err == nil {
-				succeeded.Add(1)
-			}
-		})
-	}
-	callers.Wait()
-	t.Logf("%d succeeded", succeeded.Load())
-	if succeeded.Load() < 50 {
-		t.Errorf("%d publishes succeeded, where the path had room for 100", succeeded.Load())
-	}
-}
-
-// narrowStream takes some time for each request with rows, also for those that share a message.
-type narrowStream slowStream
-
-func (s narrowStream) SendMsg(message any) error {
-	request, _ := message.(*freshetv1.PublishToGroupRequest)
-	return slowStream{s.ClientStream, s.delay * time.Duration(1+len(request.GetMore()))}.SendMsg(message)
 }
 
 // The node wakes after the deadline, and each refusal gives it a newer reading of the leader's clock.

@@ -31,6 +31,9 @@ from freshet.v1.publish_pb2 import ClockReading, PublishToGroupRequest, PublishT
 #: How long a stream may owe an answer before its parts go again on a new one. An answer can be lost on a connection
 #: that lives on. The wait doubles each time that it runs out, so a large part on a slow path gets through in the end.
 _STALL_TIMEOUT = 10.0
+#: How often a blocked push looks for room that other lanes have freed. They cannot wake it: that takes its lock, under
+#: their own.
+_OVERFLOW_LOOK = 0.05
 #: The least that a leader's clock advances in a second of this machine's.
 _SLOWEST_CLOCK = 0.99
 
@@ -134,6 +137,8 @@ class Part:
         self.in_flight = 0
         #: How long the lane's last answer or expiry had taken by then.
         self.trip_before = 0.0
+        #: The lane's last flight then.
+        self.after = window.Flight()
         #: Whether it has ever been on a stream. Some node may then still have it, even if that stream has ended.
         self.was_sent = False
         #: By when every copy that was sent has expired.
@@ -246,6 +251,7 @@ class Lane:
         self._pace = window.Pace()
         self._paced_by: object = None  # the node
         self._last_trip = 0.0  # how long its last answer or expiry took
+        self._last_flight = window.Flight()  # of the part before those in flight, or empty if there was a gap
         self._stall_timeout = _STALL_TIMEOUT
         self._owed_since = math.inf  # when the call began to owe its next answer
         self._reading, self._read_at = ClockReading(), time.monotonic()  # the leader's clock, and when that came
@@ -263,7 +269,8 @@ class Lane:
         with self._changed:
             while not self._closed and not self._may_enter(part, may_overflow, passage) and not part.unwanted():
                 expiries = [other.deadline for other in self._parts if other.deadline > time.monotonic()]
-                self._changed.wait(seconds_until(min([part.deadline, *expiries])))
+                next_look = time.monotonic() + _OVERFLOW_LOOK if may_overflow else math.inf
+                self._changed.wait(seconds_until(min([part.deadline, next_look, *expiries])))
             if self._closed:
                 part.answer.set_exception(FreshetError("the publisher is closed"))
             elif reason := part.unwanted() or (passage.enter(part) if passage else None):
@@ -483,8 +490,10 @@ class Lane:
                 request.after = self._parts[self._sent - 1].sequence
             part.was_sent = True
             self._set_expiry(part, request)
+            if not self._sent:
+                self._last_flight = window.Flight(part.sent_at, part.sent_at)
             self._sent += 1
-            part.in_flight, part.trip_before = self._sent, self._last_trip
+            part.in_flight, part.trip_before, part.after = self._sent, self._last_trip, self._last_flight
             self._offer_parts()
         return [request.SerializeToString(), *(part.rows.pieces if part.rows else ())]
 
@@ -534,7 +543,9 @@ class Lane:
             self._sent -= 1
             now = time.monotonic()
             self._round_trip = self._last_trip = now - part.sent_at
-            shown = window.Pace.shown_by(part.in_flight, self._round_trip, part.turn.timeout)
+            self._last_flight = window.Flight(part.sent_at, now)
+            span = self._last_flight.span_since(part.after)
+            shown = window.Pace.shown_by(part.in_flight, self._round_trip, part.turn.timeout, span)
             self._pace = shown.after(part.trip_before)
             self._reading, self._read_at = answer.now, now
             self._stall_timeout = max(_STALL_TIMEOUT, 2 * (now - self._owed_since))

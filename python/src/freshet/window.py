@@ -28,6 +28,17 @@ _MOST_SLOWDOWN = 4
 
 
 @dataclass(frozen=True)
+class Flight:
+    """When a part was sent, and when it was acknowledged."""
+
+    sent_at: float = 0.0
+    answered_at: float = 0.0
+
+    def span_since(self, earlier: "Flight") -> float:
+        return max(self.sent_at - earlier.sent_at, self.answered_at - earlier.answered_at)
+
+
+@dataclass(frozen=True)
 class Pace:
     """What a lane has learned from the last answer of its present leader."""
 
@@ -36,10 +47,16 @@ class Pace:
     round_trip: float = 0.0
 
     @classmethod
-    def shown_by(cls, in_flight: int, round_trip: float, timeout: float) -> "Pace":
-        window = math.ceil(in_flight * min(_LONGEST_FLIGHT, timeout / 2) / max(round_trip, 1e-6))
+    def shown_by(cls, in_flight: int, round_trip: float, timeout: float, span: float = 0.0) -> "Pace":
+        """span is how long the parts in flight took to be sent or to be answered, whichever is longer.
+
+        Those ahead of a part may have been nearly through when it was sent, so its round trip can flatter the path.
+        """
+        took = max(round_trip, span, 1e-6)
+        window = math.ceil(in_flight * min(_LONGEST_FLIGHT, timeout / 2) / took)
         window = min(max(window, LEAST_WINDOW), SEQUENCES)
-        return cls(window, round_trip * max(window / in_flight, 1))
+        took = min(took, _MOST_SLOWDOWN * round_trip)  # Or the parts ahead would pass their stall on.
+        return cls(window, took * max(window / in_flight, 1))
 
     def after(self, trip_before: float) -> "Pace":
         """One stall makes every part in flight slow. So slowness counts only once it has outlasted a flight."""

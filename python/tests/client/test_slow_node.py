@@ -14,7 +14,7 @@ from freshet.batch import new_stamp
 from freshet.lane import Lane, Part
 from freshet.node_stream import CallError
 from freshet.packed_rows import PackedRows
-from freshet.v1.publish_pb2 import ClockReading
+from freshet.v1.publish_pb2 import ClockReading, PublishToGroupResponse
 from freshet.window import FIRST_WINDOW, LEAST_WINDOW, SEQUENCES, Pace, Turn
 
 
@@ -130,3 +130,34 @@ def test_a_group_with_no_room_is_sent_one_part_at_a_time():
     lane.begin_call(call)
     assert lane.next_request(call)
     assert not lane.next_request(call)
+
+
+def test_a_part_behind_others_that_were_nearly_through_does_not_widen_the_window(monkeypatch):
+    """Three parts take 3 s. A fourth is sent just before their answers come, and takes 1 s."""
+    clock = Mock(monotonic=Mock(return_value=100.0))
+    monkeypatch.setattr("freshet.lane.time", clock)
+    lane, call = Lane(0, lambda: None), Mock(number=1)
+    lane.begin_call(call)
+    for sent_at in (100.0, 100.0, 100.0, 103.0):
+        clock.monotonic.return_value = sent_at
+        lane.push(new_part())
+        assert lane.next_request(call)
+    for sequence, answered_at in enumerate((103.0, 103.0, 103.0, 104.0), 1):
+        clock.monotonic.return_value = answered_at
+        assert lane._acknowledge(PublishToGroupResponse(sequence=sequence))
+    assert lane._pace.window == 2
+
+
+def test_a_blocked_push_goes_on_once_another_lane_has_freed_the_room():
+    lanes = []
+    lanes += [Lane(group, lambda: None, lambda: sum(lane.overflow() for lane in lanes)) for group in range(2)]
+    for lane, count in zip(lanes, (63, 16), strict=True):
+        for _ in range(count):
+            lane.push(new_part(size=1 << 20), may_overflow=True)
+    pusher = threading.Thread(target=lambda: lanes[1].push(new_part(size=1 << 20), may_overflow=True), daemon=True)
+    pusher.start()
+    pusher.join(0.3)
+    assert pusher.is_alive()
+    lanes[0].close()
+    pusher.join(20)
+    assert len(lanes[1]._parts) == 17
