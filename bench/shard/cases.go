@@ -34,7 +34,7 @@ var cases = map[string]shape{
 	},
 	"starved": {
 		hosts: 19, partitions: 19, rows: 4e6, rate: 960e3, steady: 5 * time.Second,
-		trouble: 100 * time.Second, troubledHosts: 16, leastStarvedLag: time.Minute, play: (*run).playStarved,
+		trouble: 2 * time.Minute, troubledHosts: 16, leastStarvedLag: time.Minute, play: (*run).playStarved,
 	},
 	"large": {
 		hosts: 1, partitions: 2, rows: 26e6, rate: 100e3, steady: 5 * time.Second,

@@ -7,11 +7,11 @@ import (
 )
 
 const (
-	// starvedShare is the part of the CPU that it needed, which a starved host still gets.
-	starvedShare = 1.0 / 8
+	// starvedShare is the part of the CPU that it needed, which a starved host still gets. One that is behind needs much less for a row.
+	starvedShare = 1.0 / 32
 	// A starved host runs for starvedTurn at a time. It is never stopped for over longestStarvedWait, so it keeps its connections.
-	starvedTurn        = 2 * time.Millisecond
-	longestStarvedWait = 500 * time.Millisecond
+	starvedTurn        = time.Millisecond
+	longestStarvedWait = time.Second
 )
 
 // playStarved leaves some hosts too little CPU to keep up, for so long that the rows they lack leave the relays' logs.
