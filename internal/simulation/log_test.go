@@ -21,6 +21,9 @@ type nodeLog struct {
 func (l nodeLog) Write(line []byte) (int, error) {
 	w := l.world
 	w.logf("%s: %s", l.node.Name, bytes.TrimSpace(line))
+	if bytes.Contains(line, []byte("another sender has changed rows")) {
+		w.restarts++
+	}
 	planted := w.unchecked != nil || len(w.flipped) > 0
 	// Until an override or a restore has lost some of the log, all copies have one history.
 	parted := bytes.Contains(line, []byte("has followed another log")) && w.terms.Restamped == 0 && w.backedUp == 0

@@ -45,6 +45,8 @@ type world struct {
 	caches bool
 	// logsElections says that each term begins with an entry, as in Raft.
 	logsElections bool
+	// restarts counts the imports that were ended by rows from a sibling.
+	restarts int
 
 	network
 	origin

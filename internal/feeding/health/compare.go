@@ -51,7 +51,7 @@ func (j *Judge) mayBeTheCause(now time.Duration, r, other *record) bool {
 // sharedShortageExplains reports whether an accusation may only mean that both relays are short of CPU, or would be with the same work.
 // A cut that lasts is not explained so, and pauses are not if the witness has long had none.
 func (j *Judge) sharedShortageExplains(now time.Duration, evidence Evidence, r, witness *record) bool {
-	if evidence.Cause != Paused && !evidence.Total && r.busyBeside(witness) {
+	if evidence.Cause != Paused && !evidence.Total && j.busyBeside(now, r, witness) {
 		return true
 	}
 	if !r.slowdown().SharedWith(witness.slowdown()) {
@@ -76,8 +76,10 @@ func catchingUpOnBusyCores(r, witness *record) bool {
 }
 
 // busyBeside reports whether a relay is short of CPU only because of its work (see [Process.BusyBeside]), or of a theft that the witness suffers too.
-func (r *record) busyBeside(witness *record) bool {
-	return r.connection.Report.Process.BusyBeside(witness.connection.Report.Process) || r.supply().robbedLike(witness.supply())
+func (j *Judge) busyBeside(now time.Duration, r, witness *record) bool {
+	supply := r.supply()
+	supply.Short = now-r.lastShort < j.symptomTimeout // a sign of that lasts only for a moment
+	return r.connection.Report.Process.BusyBeside(witness.connection.Report.Process) || supply.robbedLike(witness.supply())
 }
 
 func (r *record) slowdown() Slowdown { return r.connection.Report.Process.Slowdown }
@@ -133,10 +135,13 @@ func (r *record) mayAccuse(now time.Duration, suspect *record) bool {
 
 // shortfall returns the evidence that rows do not get from this sender to a relay, though they get to its sibling.
 func (j *Judge) shortfall(now time.Duration, r *record) (Evidence, bool) {
-	if !r.failing.Lasts() || !r.connection.failing() || r.connection.Reading.Silent || j.keepsStalledWork(now, r) {
+	if !r.failing.Lasts() || !r.connection.failing() || r.connection.Reading.Silent || r.keepsStalledWork(now) {
 		return Evidence{}, false
 	}
 	for _, witness := range j.siblings(r) {
+		if j.overworkedBy(now, r, witness) && r.failsSinceMove() {
+			continue // see move_back.go
+		}
 		if j.shaky(now, witness) && min(now-r.lastSound, now-witness.lastAiling) < 2*j.symptomTimeout {
 			continue
 		}
@@ -145,7 +150,7 @@ func (j *Judge) shortfall(now time.Duration, r *record) (Evidence, bool) {
 			continue
 		}
 		// Being busy explains any slowness, but no lost packets.
-		if r.busyBeside(witness) && now-r.lastHeavyLoss > j.symptomTimeout && !r.connection.Reading.losesAll() {
+		if j.busyBeside(now, r, witness) && now-r.lastHeavyLoss > j.symptomTimeout && !r.connection.Reading.losesAll() {
 			continue
 		}
 		// On a link that is a little too slow, TCP can starve one connection for seconds while another does well.
@@ -162,11 +167,16 @@ func (j *Judge) shortfall(now time.Duration, r *record) (Evidence, bool) {
 			continue
 		}
 		own, other := r.connection.Reading.ofRemote(), witness.connection.Reading
-		if witness.state != Sick && witness.carrying.Lasts() && witness.connection.carrying() && (aloneShortOfCPU || linkIsSound(own, other)) {
+		if witness.provesSound() && (aloneShortOfCPU || linkIsSound(own, other)) {
 			return Evidence{Cause: SlowToReceive, Witness: witness.name, Share: own.Share(), WitnessShare: other.Share()}, true
 		}
 	}
 	return Evidence{}, false
+}
+
+// provesSound reports whether a relay has no symptoms that last, and has been taking in a full load.
+func (r *record) provesSound() bool {
+	return r.state != Sick && r.carrying.Lasts() && r.connection.carrying()
 }
 
 // hasSymptoms reports whether a relay under a verdict still shows why. One that cannot
@@ -179,14 +189,15 @@ func (j *Judge) hasSymptoms(now time.Duration, r *record) bool {
 		if r.slowdown().FarExceeds(sibling.slowdown()) {
 			return true // it might pass a probe all the same, since padding needs no decoding
 		}
-		return sibling.connection.Report.About(r.name).Own || r.connection.Report.About(sibling.name).Own
+		complains := sibling.connection.Report.About(r.name).Own || r.connection.Report.About(sibling.name).Own
+		return complains && !sibling.state.verdictInForce()
 	})
 }
 
 // compareWithIdleSiblings has padding sent to the siblings of a failing relay, if they have no load that could show them to do better.
 // Without it, a slow link would look sound from every relay that is idle, and the work would go back and forth.
 func (j *Judge) compareWithIdleSiblings(now time.Duration, r *record) {
-	suspected := r.failing.Level() > noticeable && !r.state.verdictInForce() && !j.keepsStalledWork(now, r)
+	suspected := r.failing.Level() > noticeable && !r.state.verdictInForce() && !r.keepsStalledWork(now)
 	for _, other := range j.siblings(r) {
 		// Theft is evidence enough, and padding would take the room that the sibling is about to need.
 		suspected := suspected && !r.supply().trails(other.supply(), standInCost)

@@ -140,6 +140,9 @@ func regionEvidence(suspect, witness *Peer) (evidence Evidence, found bool) {
 		return evidence, witness.Report.Ready || against.MostHosts
 	case !evenlyCut(suspect, witness):
 		return evidence, false
+	case witness.Report.siblingsReached() != suspect.Report.siblingsReached():
+		// Whichever takes the jobs can feed only the siblings that it reaches.
+		return evidence, witness.Report.siblingsReached() > suspect.Report.siblingsReached()
 	case witness.Report.Ready != suspect.Report.Ready:
 		return evidence, witness.Report.Ready
 	}

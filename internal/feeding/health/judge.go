@@ -75,11 +75,13 @@ type record struct {
 
 	// tenure is from when it last took over a sibling's work while it was not ready; see tenure.go.
 	tenure tenure
-	// stallTenure is from when it last took over because rows did not get to a sibling.
-	stallTenure tenure
+	// moved is for move_back.go.
+	moved handedOver
 
 	// failing and carrying follow the connection, and accused follows the reports.
 	failing, carrying, accused Symptom
+	// accusedOf is the cause of the last accusation.
+	accusedOf Cause
 	// starved is failing at its worst: nearly all the time, under a quarter gets through or a quarter is lost.
 	// longStarved is the same, but must go on for as long as a trial.
 	starved, longStarved Symptom
@@ -95,6 +97,8 @@ type record struct {
 	lastHeavyLoss time.Duration
 	// lastUnsteady is when it last said that its process was.
 	lastUnsteady time.Duration
+	// lastShort is when it last said that rows were waiting for its cores.
+	lastShort time.Duration
 
 	// A relay that has no load is probed when a sibling fails, to see whether it would do better.
 	comparedWith             string
@@ -148,7 +152,7 @@ func (j *Judge) newRecord(now time.Duration, connection Peer) *record {
 	return &record{
 		name: connection.Name, site: connection.Site, incarnation: connection.Incarnation,
 		lastSilent: now, lastSound: now, lastAiling: now - first, lastLoss: now - first,
-		lastHeavyLoss: now - first, lastUnsteady: now - j.trialLength(),
+		lastHeavyLoss: now - first, lastUnsteady: now - j.trialLength(), lastShort: now - first,
 
 		failing:  NewSymptom(j.symptomTimeout),
 		starved:  NewSymptom(6 * j.symptomTimeout),
@@ -219,6 +223,9 @@ func (j *Judge) observe(now time.Duration, r *record, connection *Peer) {
 	if connection != nil && connection.Report.Process.Unsteady {
 		r.lastUnsteady = now
 	}
+	if connection != nil && r.supply().Short {
+		r.lastShort = now
+	}
 	if !r.failing.Lasts() {
 		r.lastSound = now
 	}
@@ -246,9 +253,13 @@ func (j *Judge) step(now time.Duration, r *record) {
 		r.longCut = NewSymptom(j.trialLength())
 	}
 	r.longCut.Observe(now, severityOf(found && evidence.Cause == CutFromRegion))
-	if found {
+	switch {
+	case found:
+		r.accusedOf = evidence.Cause
 		r.accused.Observe(now, float64(window)/float64(j.mustLast(now, r, evidence)))
-	} else {
+	case r.accusedOf == Starved:
+		r.accused.Observe(now, -Present) // a robbed relay that is on time more often than not is keeping up
+	default:
 		r.accused.Observe(now, Absent)
 	}
 	if !found || !r.accused.Lasts() {
@@ -266,6 +277,7 @@ func (j *Judge) step(now time.Duration, r *record) {
 		} else if r.state == OnTrial && now >= r.until {
 			j.move(r, Healthy)
 		}
+		j.moveBackIfNoBetter(now, r)
 	case Sick:
 		if j.staysStarved(r) {
 			r.until = max(r.until, now+j.firstBackoff()) // it has to catch up from its sibling before it can import
@@ -290,8 +302,6 @@ func (j *Judge) stepRecovering(now time.Duration, r *record) {
 	case j.hasSymptoms(now, r):
 		j.move(r, Sick)
 	case now < r.until:
-	case slices.ContainsFunc(j.siblings(r), func(sibling *record) bool { return j.keepsStalledWork(now, sibling) }):
-		// A trial would move the work as a verdict does.
 	case r.failedToReceive:
 		r.until = now + j.probeLength()
 		j.move(r, Probing)
@@ -341,8 +351,8 @@ func (j *Judge) condemn(now time.Duration, r *record, evidence Evidence) {
 	if evidence.Cause == CutFromRegion && !witness.connection.Report.Ready {
 		witness.tenure = r.tenure.next(now, j.trialLength())
 	}
-	if evidence.Cause == SlowToReceive {
-		j.passStallTenure(now, r, witness)
+	if evidence.concernsIntake() {
+		j.noteMove(now, r, witness)
 	}
 	if witness.state.verdictInForce() {
 		j.beginTrial(now, witness)

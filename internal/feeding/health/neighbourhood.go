@@ -33,6 +33,8 @@ type neighbour struct {
 	hosts    int
 	// slowdown is the last that it reported.
 	slowdown Slowdown
+	// mayBeLateUntil outlasts the last sign that theft explains its lateness.
+	mayBeLateUntil time.Duration
 }
 
 // NewNeighbourhood returns a view with no complaints.
@@ -61,6 +63,9 @@ func (n *Neighbourhood) Observe(now time.Duration, names []string, connections [
 			n.relays[name] = relay
 		}
 		if connection != nil && connection.Report != nil && n.supply.robbedLike(connection.Report.Process.Supply) {
+			relay.mayBeLateUntil = now + n.symptomTimeout
+		}
+		if connection != nil && now < relay.mayBeLateUntil {
 			connection = new(connection.withoutLateness())
 		}
 		relay.observe(now, connection, connection != nil && n.stalled(connection), now < n.ownLimitUntil)

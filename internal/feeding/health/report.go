@@ -62,6 +62,16 @@ func (r *Report) About(relay string) Complaint {
 	return Complaint{}
 }
 
+// siblingsReached counts those with which a relay can talk.
+func (r *Report) siblingsReached() (count int) {
+	for _, sibling := range r.Siblings {
+		if !r.About(sibling).Unreachable {
+			count++
+		}
+	}
+	return count
+}
+
 // Equal reports whether two reports say the same.
 func (r *Report) Equal(other *Report) bool {
 	return r.Ready == other.Ready && r.Trouble == other.Trouble && r.SendsWell == other.SendsWell && r.Process == other.Process &&

@@ -28,25 +28,3 @@ func (t tenure) next(now, memory time.Duration) tenure {
 func (r *record) keepsWork(now time.Duration, witness *record, evidence Evidence) bool {
 	return now < r.tenure.until && !witness.connection.Report.Ready && (!evidence.Total || r.slowdown() > 0)
 }
-
-// The work itself can also stall whichever relay has it: one that is short of CPU falls seconds behind on the digests of a
-// comparison, while its idle sibling takes padding well. The sign of that is a stall that follows the work from one relay to the other.
-// A relay that was well for a while after it took over has a fault of its own, and its tenure does not protect it.
-
-// inheritedStall reports whether a relay's connection has been failing ever since it took the work from a sibling whose connection failed.
-func (j *Judge) inheritedStall(r *record) bool {
-	return r.stallTenure.began != 0 && r.lastWell-r.stallTenure.began < j.probeLength()
-}
-
-// passStallTenure follows a verdict that rows do not get to one relay, and so moves the work to another.
-func (j *Judge) passStallTenure(now time.Duration, from, to *record) {
-	if !j.inheritedStall(from) {
-		from.stallTenure = tenure{}
-	}
-	from.stallTenure, to.stallTenure = tenure{}, from.stallTenure.next(now, j.trialLength())
-}
-
-// keepsStalledWork reports whether a relay is being given time to get through work on which its sibling stalled too.
-func (j *Judge) keepsStalledWork(now time.Duration, r *record) bool {
-	return now < r.stallTenure.until && j.inheritedStall(r)
-}

@@ -40,9 +40,11 @@ func (s Supply) trails(sibling Supply, times float32) bool {
 	return s.Stolen >= leastTheft && s.Stolen > sibling.Stolen && sibling.Cores*(1-sibling.Stolen) >= times*s.Cores*(1-s.Stolen) && sibling.Cores > 0
 }
 
-// robbedLike reports whether two relays are both robbed. Rows between them are then late through the fault of neither,
-// and whichever has the work is slow. Only [record.starvedBeside] can tell that a move would help.
-func (s Supply) robbedLike(sibling Supply) bool { return min(s.Stolen, sibling.Stolen) >= leastTheft }
+// robbedLike reports whether two relays are both robbed, and rows wait for the cores of one. Rows between them are then
+// late through the fault of neither. Theft explains nothing while both take in at once whatever gets to them.
+func (s Supply) robbedLike(sibling Supply) bool {
+	return min(s.Stolen, sibling.Stolen) >= leastTheft && (s.Short || sibling.Short)
+}
 
 // withoutLateness returns a connection as it would read if its rows were on time. One on which nothing moves is still stalled.
 func (p Peer) withoutLateness() Peer {

@@ -96,7 +96,8 @@ func TestARelayTellsOfTheftOnlyWhileItOrASiblingIsRobbed(t *testing.T) {
 func TestOfTwoRobbedRelaysTheOneWithWorkIsNotFoundSickForBeingSlow(t *testing.T) {
 	c := newRobbedCourt(t, Supply{Cores: 5, Stolen: 0.6}, Supply{Cores: 5, Stolen: 0.5})
 	c.a.Report.Process.Cores = 1.5
-	c.run(10*target, c.loaded(&c.a, c.unlessSick("a"), stalled), c.loaded(&c.b, never, full))
+	saysNowAndThenThatRowsWait := func() { c.a.Report.Process.Supply.Short = c.now%time.Second < ShortFor }
+	c.run(10*target, c.loaded(&c.a, c.unlessSick("a"), stalled), c.loaded(&c.b, never, full), saysNowAndThenThatRowsWait)
 	c.expect(0)
 	c.cutApart(19, 0)
 	c.run(5 * time.Second)
@@ -106,18 +107,21 @@ func TestOfTwoRobbedRelaysTheOneWithWorkIsNotFoundSickForBeingSlow(t *testing.T)
 func TestTwoRobbedRelaysDoNotTakeLateRowsForACut(t *testing.T) {
 	robbed := Process{Supply: Supply{Cores: 5, Stolen: 0.5}}
 	for name, each := range map[string]struct {
-		sibling   Process
-		queued    time.Duration
-		complains bool
+		sibling             Process
+		queued              time.Duration
+		rowsWait, complains bool
 	}{
-		"both are robbed":           {robbed, 4 * time.Second, false},
-		"the sibling is not robbed": {Process{}, 4 * time.Second, true},
-		"nothing gets through":      {robbed, 0, true},
+		"both are robbed":              {robbed, 4 * time.Second, true, false},
+		"no rows wait for their cores": {robbed, 4 * time.Second, false, true},
+		"the sibling is not robbed":    {Process{}, 4 * time.Second, true, true},
+		"nothing gets through":         {robbed, 0, true, true},
 	} {
 		view := NewNeighbourhood(target)
-		view.SetSupply(robbed.Supply)
 		sibling := Peer{Name: "b", Report: &Report{Process: each.sibling}, Reading: Reading{Stalled: true, Queued: each.queued}, PilingUp: true, FallingBehind: true}
 		for now := tick; now < target; now += tick {
+			own := robbed.Supply
+			own.Short = each.rowsWait && now%time.Second < ShortFor
+			view.SetSupply(own)
 			view.Observe(now, []string{"b"}, []Peer{sibling})
 		}
 		if complaints := view.Complaints(target, "a", nil); len(complaints) > 0 != each.complains || len(view.Stuck()) > 0 != each.complains {

@@ -61,7 +61,9 @@ func (c *relayCopy) awaitsHostsPositions(now time.Duration, peers []*replica.Pee
 	return now < t.notBefore || c.lagsBehind(now, peers[atWork])
 }
 
-// lagsBehind reports whether the relay's frontier is older than an importing sibling's, by more than an offer's age can be off.
+// lagsBehind reports whether an importing sibling's rows are piling up for the relay, or the relay's frontier is older than that
+// sibling's by more than an offer's age can be off. The ages alone miss seconds of rows, and all while the origin's frontier stands still.
 func (c *relayCopy) lagsBehind(now time.Duration, sibling *replica.Peer) bool {
-	return c.roughAge(now) > c.offerBy(now, sibling).Age+c.Options.Target/agesPerTarget+longestOfferDelay
+	return sibling.Gauges(now).RemoteBacklogged ||
+		c.roughAge(now) > c.offerBy(now, sibling).Age+c.Options.Target/agesPerTarget+longestOfferDelay
 }
