@@ -235,6 +235,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Where a replay spends its time](where-a-replay-spends-its-time.md)
 - [Getting back to the log on four cores](back-to-the-log.md)
 - [A relay whose machine is robbed](a-robbed-relay.md)
+- [Moving a relay's work is an experiment](a-move-is-an-experiment.md)
 - [Surveying a table in the order of its memory](surveying-by-slot.md)
 - [A benchmark in the shape of one shard](the-shard-benchmark.md), with the figures that later work is measured against
 - [The same TLS and shards for Redis and Valkey](a-fair-peer.md)

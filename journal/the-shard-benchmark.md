@@ -66,3 +66,10 @@ In `faults` the shard does not hold the rate even without a fault, so those figu
 
 That run of `large` also timed the dead relay's return, and failed on that alone: with 26 million rows, the relay was still behind after 60 s, and for 31 s more without writes.
 The return is no part of that case's definition, so the relay now comes back after the writes, only to have its rows checked. The case has not been run at its full size since.
+
+## Hosts that are starved of CPU
+
+No case made hosts leave their relay's log while they stayed connected, which is what stalls a relay. `starved` does. It stops and resumes each host by signals, since a cgroup needs root, and lets it run in turns of a millisecond until it has used its allowance.
+
+We first gave the hosts an eighth of the CPU that they had been using, for 100 s. One fell only 47 s behind. We think that a host which is behind pays much less for a row, since it no longer wakes for each small block. So they now get a 32nd for 120 s, and a run fails unless each falls a minute behind.
+With `--scale 0.05` on three cores, `bbf1eae2` then failed: the hosts fell 129 s behind and had not caught up after 60 s, and three nodes with no fault fell up to 4.4 s behind. That is one run, with 0.6% of the machine's time stolen, and tests shared its cores for part of the time.

@@ -12,6 +12,6 @@ The relay then said for a second that it was behind, and a second is just what a
 
 **What failed.** We first had the relay say nothing until it had been behind for 2 s, and then 1.5 s. Both delayed the move that matters, and `TestARobbedRelaysImportMovesOnceAndReturnsOnce` failed.
 
-**What is left.** A robbed relay that is late once in every second still loses its import, after some seconds.
+**A relay that was late once in every second** still lost its import, after 6 s in the simulation, since a second on time took back only half of what a late second added. For theft the two now weigh the same, so a relay must be late for most of the time. That delays no move of one that is always late.
 
-**Test.** `TestARobbedRelayThatIsLateForAMomentKeepsItsImport`, in the simulation. It failed before the fix.
+**Tests.** `TestARobbedRelayThatIsLateForAMomentKeepsItsImport` and `TestARobbedRelayThatIsLateOnceInEachSecondKeepsItsImport`, in the simulation. Each failed before its fix.

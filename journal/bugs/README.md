@@ -509,6 +509,11 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1150: [Every host was compared when an import returned after a verdict](1150-hosts-compare-when-an-import-returns.md)
 - 1151: [One late moment moved a robbed relay's import](1151-one-late-moment-moves-an-import.md)
 - 1160: [Copies of one append filled a slow follower's connection](1160-probes-fill-the-connection.md)
+- 1333: [A restarted node was never ready while a layer changed faster than its network took it](1333-never-ready-beside-a-busy-layer.md)
+- 1334: [One relay that was cut off made its two healthy siblings refuse](1334-cut-off-relay-takes-every-job.md)
+- 1700: [The work stayed with a stand-in that could not do it all](1700-work-stays-with-an-overworked-stand-in.md)
+- 1701: [A relay on a bad path was not found sick while both relays were robbed](1701-theft-hides-a-bad-path.md)
+- 1702: [An import returned while the sibling's rows were piling up](1702-import-returns-while-rows-pile-up.md)
 - 1161: [A slow stand-in kept seven groups, because too many of its peers were unwell](1161-slow-stand-in-keeps-its-groups.md)
 - 1162: [The warning of lost large packets outlasts the fault by a minute](1162-warning-outlasts-lost-packets.md) (open)
 - 1170: [A publisher with many open calls gets its refusals slowly](1170-refusals-come-one-at-a-time.md)
