@@ -160,6 +160,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Testing the epochs, queues and readers' limits](testing-the-queues-and-epochs.md)
 - [An overloaded origin takes rows last](taking-rows-last.md)
 - [An origin that does not collapse](an-origin-that-does-not-collapse.md)
+- [Overload and the price of a row](overload-and-the-price-of-a-row.md)
 - [How much a leader may have in flight](appends-in-flight.md)
 - [Slow machines among many](slow-machines-among-many.md)
 - [Remembering slow machines](remembering-slow-machines.md)

@@ -12,11 +12,17 @@ import (
 // must scan, and room in Raft's cache. A node that took all that it was offered would therefore get slower the more it was offered.
 // So while its cores are full it takes only about what it gets through in windowTime. On any other node
 // requests wait for disks or for other nodes, and a smaller window would only lower the rate.
-// journal/an-origin-that-does-not-collapse.md has the figures.
+//
+// All that the node has taken stands in line for the cores with its feeds. So if those fall behind, it takes only shortWindowTime's work.
+// That shortens the line and keeps the rate, which the throttle would lower.
+// journal/an-origin-that-does-not-collapse.md and journal/overload-and-the-price-of-a-row.md have the figures.
 
 const (
 	// windowTime is several intervals and commits, so the window holds up nobody on a node that keeps up.
 	windowTime = 500 * time.Millisecond
+	// shortWindowTime is an interval and a commit, with little to spare. A short window grows back evenly, in lengthenOver.
+	shortWindowTime = 100 * time.Millisecond
+	lengthenOver    = time.Minute
 	// A window starts at mostWindow. One that is full while the cores are not grows by windowGrowth at each tick.
 	leastWindow, mostWindow = 4 << 20, 64 << 20
 	windowGrowth            = 1.05
@@ -44,6 +50,8 @@ type window struct {
 	readings []windowReading
 	// Since silentSince the window has had requests in it, and none has succeeded. Since fullSince it has had no room.
 	silentSince, fullSince time.Duration
+	// shortUntil is when a short window will have grown back.
+	shortUntil time.Duration
 }
 
 type windowReading struct {
@@ -115,21 +123,40 @@ func (w *window) adjust(now time.Duration, strain Strain) {
 		w.readings = w.readings[1:]
 	}
 	rate := float64(published-w.readings[0].published) / max(now-w.readings[0].at, steadyTime).Seconds()
-	w.throttle.adjust(now, rate, strain.CoresAreFull && strain.FeedsAreBehind)
+	feedsLackCPU := strain.CoresAreFull && strain.FeedsAreBehind
+	w.throttle.adjust(now, rate, feedsLackCPU)
+	if feedsLackCPU {
+		w.shortUntil = now + lengthenOver
+	}
+	fitting := w.fitting(now, rate)
 
 	// A node that is offered little has not shown that it is slower, and trainers that step together need the room at their next step.
 	size := float64(w.size)
-	switch {
-	case w.room.free.Load() >= mostCharged && w.throttle.room.waiters.Load() == 0:
+	isFull := w.room.free.Load() < mostCharged || w.throttle.room.waiters.Load() > 0
+	if !isFull {
 		w.fullSince = now
-	case !strain.CoresAreFull:
+	}
+	switch {
+	case feedsLackCPU || strain.CoresAreFull && now-w.fullSince >= steadyTime:
+		size = fitting
+	case isFull && strain.CoresAreFull:
+		size = max(size, fitting)
+	case isFull:
 		size *= windowGrowth
-	case now-w.fullSince >= steadyTime:
-		size = rate * windowTime.Seconds()
 	}
 	bounded := min(max(int64(size), leastWindow), mostWindow)
 	w.room.give(bounded - w.size)
 	w.size = bounded
+}
+
+// fitting returns the size that suits a node which gets through so many bytes a second.
+//
+// A short window has leastWindow on top. Nodes that share cores all wait equally long, so if
+// their windows went by their rates alone, the one that had begun slowest would stay so.
+func (w *window) fitting(now time.Duration, rate float64) float64 {
+	usual, short := rate*windowTime.Seconds(), rate*shortWindowTime.Seconds()+leastWindow
+	shortness := float64(max(w.shortUntil-now, 0)) / float64(lengthenOver)
+	return usual - shortness*max(usual-short, 0)
 }
 
 func (w *window) reopenIfSilent(now time.Duration, published int64) {

@@ -22,6 +22,8 @@ type servedNode struct {
 	hasIdleCores   bool
 	// Unless it is zero, one request in stuckEvery is never answered.
 	stuckEvery int
+	// Unless it is zero, the feeds are behind while the node has more than so much work in line for its cores.
+	feedsBear time.Duration
 }
 
 // run returns the bytes a second that were answered in the last of ten seconds, and the longest that any of those was in the node.
@@ -42,7 +44,7 @@ func (n servedNode) run() (rate float64, longest time.Duration) {
 			}
 		}
 		if now%group.TickEvery == 0 {
-			w.adjust(now, Strain{CoresAreFull: !n.hasIdleCores})
+			w.adjust(now, Strain{CoresAreFull: !n.hasIdleCores, FeedsAreBehind: n.feedsBear > 0 && busyUntil-now > n.feedsBear})
 		}
 		for w.room.free.Load() >= requestBytes {
 			place := w.charge(requestBytes)
@@ -65,6 +67,40 @@ func TestAnOverloadedNodeKeepsItsRateAndHoldsLittle(t *testing.T) {
 		if rate < 0.95*node.bytesPerSecond || longest > windowTime+2*group.TickEvery {
 			t.Errorf("%s: it got through %.0f of %.0f bytes a second, and held one request for %v", name, rate, node.bytesPerSecond, longest)
 		}
+	}
+}
+
+func TestANodeWhoseFeedsWaitForCoresShortensTheLineAndKeepsItsRate(t *testing.T) {
+	for _, speed := range []float64{50e6, 200e6} {
+		node := servedNode{bytesPerSecond: speed, delay: 70 * time.Millisecond, feedsBear: 150 * time.Millisecond}
+		if rate, longest := node.run(); rate < 0.95*speed || longest > node.delay+node.feedsBear {
+			t.Errorf("it got through %.0f of %.0f bytes a second, and held one request for %v", rate, speed, longest)
+		}
+	}
+}
+
+func TestAShortWindowGrowsBack(t *testing.T) {
+	const rate = 100 << 20
+	w := newWindow()
+	usual := w.fitting(0, rate)
+	w.adjust(time.Second, Strain{CoresAreFull: true, FeedsAreBehind: true})
+	if short, later := w.fitting(time.Second, rate), w.fitting(time.Second+lengthenOver, rate); short > usual/3 || later != usual {
+		t.Errorf("the window was %.0f bytes, then %.0f, and later %.0f", usual, short, later)
+	}
+}
+
+func TestNodesThatShareCoresComeToEqualRates(t *testing.T) {
+	w := newWindow()
+	w.adjust(time.Second, Strain{CoresAreFull: true, FeedsAreBehind: true})
+	// The cores serve the two nodes in proportion to what they have taken.
+	const together = 300e6
+	slow := 0.1 * together
+	for range 15 {
+		own, other := w.fitting(time.Second, slow), w.fitting(time.Second, together-slow)
+		slow = together * own / (own + other)
+	}
+	if slow < 0.47*together {
+		t.Errorf("the node that began slower has %.0f%% of the rate", 100*slow/together)
 	}
 }
 

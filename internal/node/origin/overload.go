@@ -18,14 +18,15 @@ func (o *origin) strain() intake.Strain {
 	return intake.Strain{CoresAreFull: true, FeedsAreBehind: slices.ContainsFunc(o.replica.Peers(), (*replica.Peer).SenderIsBehind)}
 }
 
-// holdsBackTrainers reports whether any origin node publishes less than its trainers offer. A node whose commits
-// take long counts too: the trainers' queues for it fill, and they then send less to all the others.
-func (o *origin) holdsBackTrainers() bool {
+// shareHoldingBack returns the share of the origin's nodes that publish less than their trainers offer. A node whose
+// commits take long counts too: the trainers' queues for it fill, and they then send less to all the others.
+func (o *origin) shareHoldingBack() float64 {
 	const longCommit = time.Second
-	for _, report := range *o.checkup.reports.Load() {
+	reports, holding := *o.checkup.reports.Load(), 0
+	for _, report := range reports {
 		if report.Vitals.HoldsBack || report.Vitals.Commit > longCommit {
-			return true
+			holding++
 		}
 	}
-	return false
+	return float64(holding) / float64(max(len(reports), 1))
 }

@@ -46,9 +46,9 @@ type Settings struct {
 	WaitingWeight float64
 	// Raw says that rows cross uncoded, so that rounding would save nothing.
 	Raw bool
-	// HeldBack says that the origin publishes less than it is offered. No grid then gets finer: the room
-	// on the links will not last, and finer rows cost more CPU, which would hold the trainers back further.
-	HeldBack bool
+	// HeldBack is the share of the origin's nodes that publish less than they are offered. While any does, no grid gets finer:
+	// the room on the links will not last, and finer rows cost more CPU, which would hold the trainers back further. See also held_back.go.
+	HeldBack float64
 }
 
 const (
@@ -80,6 +80,7 @@ type Controller struct {
 	// wantedFiner counts the decisions in a row that found more bytes to be worth spending.
 	wantedFiner int
 	lastSearch  search
+	heldBack    heldBack
 	// period is from SetPeriodLength.
 	period time.Duration
 }
@@ -135,6 +136,7 @@ func (c *Controller) Decide(settings Settings, tables []Table) Decision {
 			present[i] = grid.Grid{}
 		}
 	}
+	settings.BitsPerSecond /= c.heldBack.offeredOverSeen(settings.HeldBack, tables)
 	recent := c.writes.recent()
 	if len(recent) == 0 || settings.Raw || settings.BitsPerSecond <= 0 {
 		return Decision{Grids: present}
@@ -160,7 +162,7 @@ func (c *Controller) Decide(settings Settings, tables []Table) Decision {
 		c.wantedFiner = 0
 		c.lastSearch = fruitlessSearch(settings, staying, limits)
 		return Decision{Grids: present, Expected: staying}
-	case moving.Load > staying.Load && settings.HeldBack:
+	case moving.Load > staying.Load && settings.HeldBack > 0:
 		c.wantedFiner = 0
 		return Decision{Grids: present, Expected: staying}
 	case moving.Load > staying.Load && c.wantedFiner < periodsBeforeFiner:

@@ -90,13 +90,41 @@ func TestItFollowsTheBudgetBothWays(t *testing.T) {
 func TestAnOriginThatHoldsBackItsTrainersGetsNoFinerGrid(t *testing.T) {
 	w := settled(t, 1, usual())
 	usualGrid := w.tables[0].Grid
-	w.pace, w.heldBack = w.pace/5, true
+	w.pace, w.heldBack = w.pace/5, 0.01
 	if w.run(15 * time.Minute); w.tables[0].Grid != usualGrid {
 		t.Errorf("while the trainers waited, the grid went from %v to %v", usualGrid, w.tables[0].Grid)
 	}
-	w.heldBack = false
+	w.heldBack = 0
 	if w.run(2 * time.Minute); w.tables[0].Grid.Step >= usualGrid.Step {
 		t.Errorf("once they offered no more, the grid was %v", w.tables[0].Grid)
+	}
+}
+
+func TestAnOriginThatHoldsBackItsTrainersLeavesRoomForWhatItHasNotSeen(t *testing.T) {
+	w := settled(t, 1, usual())
+	usualLevel := w.level()
+	w.heldBack = 1
+	if w.run((heldDecisions - 1) * w.controller.PeriodLength()); w.level() != usualLevel {
+		t.Errorf("a moment's wait took the level from %.2f to %.2f", usualLevel, w.level())
+	}
+	w.run(2 * time.Minute)
+	if f := w.run(3 * time.Minute); f.used < 0.55 || f.used > 0.72 {
+		t.Errorf("want room for a third more rows: %+v", f)
+	}
+	w.heldBack = 0
+	if w.run(6 * time.Minute); math.Abs(w.level()-usualLevel) > 0.3 {
+		t.Errorf("once the trainers no longer waited the level was %.2f, against %.2f before", w.level(), usualLevel)
+	}
+}
+
+func TestOverloadAloneDoesNotBeginToRound(t *testing.T) {
+	w := settled(t, 2.7, usual())
+	if f := w.run(time.Minute); w.tables[0].Coarsest != 0 || f.used*(1+unseenShare) < 0.85 {
+		t.Fatalf("want exact rows, and no room for a third more: %+v", f)
+	}
+	w.heldBack = 1
+	if w.run(5 * time.Minute); w.tables[0].Coarsest != 0 {
+		t.Errorf("the record is %+v", w.tables[0].Record)
 	}
 }
 

@@ -74,7 +74,7 @@ type world struct {
 	publishEvery time.Duration
 	gathered     map[priority.Ticket]bool
 	cut          bool
-	heldBack     bool
+	heldBack     float64
 	senders      int
 
 	planner *priority.Planner
