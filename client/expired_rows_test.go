@@ -22,7 +22,7 @@ import (
 type packing struct{ freshetv1.LookupServiceServer }
 
 func (p packing) LookupMany(ctx context.Context, request *freshetv1.LookupManyRequest) (*freshetv1.LookupManyResponse, error) {
-	plain, err := p.Lookup(ctx, &freshetv1.LookupRequest{Table: request.Tables[0], Ids: answer.Unpack(request.Ids), CallerTimeUs: request.CallerTimeUs})
+	plain, err := p.Lookup(ctx, &freshetv1.LookupRequest{Table: request.Tables[0], Ids: answer.Unpack(request.Ids), CallerTimeUs: request.CallerTimeUs, CallerId: request.CallerId, CallerUptimeUs: request.CallerUptimeUs})
 	if err != nil {
 		return nil, err
 	}

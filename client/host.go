@@ -162,7 +162,8 @@ func (h *Host) page(ctx context.Context, table string, part Part, token []byte) 
 		return nil, nil, err
 	}
 	sent := time.Now()
-	request := &freshetv1.ScanRequest{Table: table, Part: part.Index, Parts: part.Count, PageToken: token, CallerTimeUs: sent.UnixMicro()}
+	request := &freshetv1.ScanRequest{Table: table, Part: part.Index, Parts: part.Count, PageToken: token}
+	request.CallerTimeUs, request.CallerId, request.CallerUptimeUs = direct.CallerClocks(sent)
 	var answered peer.Peer
 	page, err := freshetv1.NewLookupServiceClient(h.connection).Scan(ctx, request, grpc.Peer(&answered))
 	if err == nil {
@@ -227,7 +228,7 @@ type hostCall struct {
 func beginCall(ctx context.Context, pool *direct.Pool, connection *grpc.ClientConn, region string, q question) hostCall {
 	c := hostCall{pool: pool, connection: connection, region: region, question: q, began: time.Now()}
 	if ctx.Err() == nil {
-		q.CallerTimeUs = c.began.UnixMicro()
+		direct.SetCallerClocks(q.LookupManyRequest, c.began)
 		if deadline, limited := ctx.Deadline(); limited {
 			q.TimeoutUs = uint64(max(deadline.Sub(c.began).Microseconds(), 1))
 		}
@@ -276,7 +277,7 @@ func (c hostCall) finishDirect(ctx context.Context) (hostAnswer, error) {
 
 func lookUpByGRPC(ctx context.Context, connection *grpc.ClientConn, region string, q question) (hostAnswer, error) {
 	sent := time.Now()
-	q.CallerTimeUs = sent.UnixMicro()
+	direct.SetCallerClocks(q.LookupManyRequest, sent)
 	var answered peer.Peer
 	response, err := freshetv1.NewLookupServiceClient(connection).LookupMany(ctx, q.LookupManyRequest, grpc.Peer(&answered))
 	if err == nil {

@@ -259,6 +259,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A node that was frozen with its clock](frozen-clocks.md)
 - [Marks are dated by each receiver's clock](marks-by-the-receivers-clock.md)
 - [A caller's clock ages the proofs from before its jump](proofs-by-the-callers-clock.md)
+- [A host remembers each caller's uptime](callers-uptime.md)
+- [Another try at the losses that are left](another-try-at-the-last-losses.md)
 - [One try at breaking restarts, expiries, budgets, frozen clocks and rates](tries-against-restarts-clocks-and-budgets.md)
 - [Two suspected bugs that break no promise](leads-in-clients-and-tools.md)
 - [Flipping bits at random](random-flips.md)

@@ -43,5 +43,5 @@ A few breaches stayed, which had [an older cause](bugs/750-ready-while-a-jump-re
 ## What is left
 
 [The guarantees](../docs/guarantees.md#a-freeze-that-no-clock-shows) have the argument for a freeze that takes in the caller, and the two cases that are served by choice.
-A caller whose clock is slow, or is set back, hides that much of a freeze until its new offset has outlasted the proofs in use. Its boot clock could show such a freeze, by the first option.
+A caller whose clock is slow, or is set back, hides that much of a freeze until its new offset has outlasted the proofs in use. Its boot clock could show such a freeze, by the first option, [which has since been built](callers-uptime.md).
 No real machine was frozen.

@@ -35,8 +35,9 @@ func (w *world) clockForProof(n *node, asOf time.Duration) time.Duration {
 	jumpOf := func(caller *freeze.Clock) time.Duration {
 		freezes, reading := n.replica.Freezes(), w.wall()+n.callersError
 		freezes.TickIfStepped(w.clock(n))
-		jump, doubt := freezes.ForCaller(caller, w.clock(n), reading), freezes.Doubt(caller, w.clock(n), reading)
-		for _, doubt := range []freeze.Jump{doubt, freezes.SharedStep()} {
+		jump := freezes.ForCaller(caller, w.clock(n), reading)
+		byWall, byUptime := freezes.Doubts(caller, w.clock(n), freeze.CallerReading{Wall: reading, ID: n.callersID, Uptime: w.now})
+		for _, doubt := range []freeze.Jump{byWall, byUptime, freezes.SharedStep()} {
 			if asOf <= doubt.SeenAt {
 				jump.By = max(jump.By, doubt.By)
 			}

@@ -55,6 +55,8 @@ type wholeFreeze struct {
 	onlyHostsServe bool
 	// callersFrozen says that the callers stopped too, and that nothing sets their clocks right.
 	callersFrozen bool
+	// callersSetBack says that the callers ran on, and that their wall clocks were set back by as much as the freeze.
+	callersSetBack bool
 }
 
 func (f wholeFreeze) play(w *world) {
@@ -66,8 +68,14 @@ func (f wholeFreeze) play(w *world) {
 	w.cutOffEast(2*bound + bound/10)
 	w.publish(w.rows)
 	w.run(bound / 20)
+	if f.callersSetBack {
+		for _, n := range w.withRole(replica.Relay, replica.Host) {
+			n.callersID = 1
+			n.replica.Freezes().Doubts(new(freeze.Clock), w.clock(n), freeze.CallerReading{Wall: w.wall(), ID: n.callersID, Uptime: w.now})
+		}
+	}
 	w.freezeDuring(frozen, func() { w.run(2 * bound) })
-	if f.callersFrozen {
+	if f.callersFrozen || f.callersSetBack {
 		for _, n := range frozen {
 			n.callersError = n.wallError
 		}
@@ -138,6 +146,11 @@ func TestANodeThatWasFrozenWithTheOriginAndAllItsSendersServesNoOldRows(t *testi
 	} {
 		t.Run(name, func(t *testing.T) { eachWithWallClocks(t, each.play) })
 	}
+}
+
+// Every wall clock reads as if there had been no freeze. Only the callers' uptime shows it.
+func TestACallerThatRanOnIsServedNoOldRowsThoughItsWallClockShowsNoFreeze(t *testing.T) {
+	eachWithWallClocks(t, wholeFreeze{alsoFrozen: []string{"east-relay-0", "east-relay-1", "east-host-0"}, callersSetBack: true}.play)
 }
 
 // Every clock that the relays can read has stopped, so all that they hear is as if there had been no freeze.

@@ -12,7 +12,7 @@
 - It tells every receiver up to when, and now also from when, it shows any freeze. A mark settles a jump only once the receiver's proofs are all from within that span.
 - The step of a running relay's wall clock counts as a jump, until the origin's next mark.
 
-Passing the origin's clocks down every hop would be exact, and was again not built. A host that restarts with its wall clock behind still takes marks from a frozen relay, so that it can start in a cut. Its callers' clocks guard it, unless another relay settles their jump while the first has heard neither it nor the origin. That case was only read.
+Passing the origin's clocks down every hop would be exact, and was again not built. A host that restarts with its wall clock behind still takes marks from a frozen relay, so that it can start in a cut. Its callers' clocks guard it, unless another relay settles their jump while the first has heard neither it nor the origin. That case was only read, and has [since been shown and fixed](1264-freeze-that-a-clock-showed.md).
 
 **Test.** `TestRegionsThatWereFrozenTogetherServeNothingPastTheBound` and `TestAHostBelievesNoProofsOnceNTPHasSetItsFrozenRelaysRight`.
 

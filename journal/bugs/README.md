@@ -579,6 +579,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1233: [Restored rows lost their priority, and a returning node its history](1233-rollbacks-priority-and-copies.md)
 - 1262: [As shipped, with no capabilities, nodes answered other sites](1262-unprivileged-nodes-answer-other-sites.md)
 - 1263: [A removed region's relays took `egress` over its budget](1263-removed-region-passes-the-egress.md)
+- 1264: [After a freeze, hosts served past the bound though a clock showed it](1264-freeze-that-a-clock-showed.md) (fixed in part)
 - 1281: [Dense layers took hosts and relays far past their memory limit](1281-layers-pass-the-memory-limit.md)
 - 1292: [With uneven groups, ids were refused from 59% of the capacity](1292-uneven-groups-fill-early.md)
 - 1401: [New relays never took over from lost ones, on a thin link with a short target](1401-pings-silence-a-new-relay.md)

@@ -33,8 +33,13 @@ type LookupRequest struct {
 	// The DescribeResponse.releases_revision by which the caller chose the table's release, or 0 for none. Without it, or if it is newer than
 	// the host's, the host may have missed a switch. It then answers from a release that it does not know as live only while it is in touch with the origin.
 	ReleasesRevision uint64 `protobuf:"varint,4,opt,name=releases_revision,json=releasesRevision,proto3" json:"releases_revision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A random number that the caller's process drew at its start, or 0 for none. The host remembers the caller's clocks under it.
+	CallerId uint64 `protobuf:"fixed64,5,opt,name=caller_id,json=callerId,proto3" json:"caller_id,omitempty"`
+	// With caller_id: microseconds since any fixed moment, on a clock that is never set, such as CLOCK_MONOTONIC.
+	// If the caller ran on while the host was frozen, this shows it, whatever the wall clocks say.
+	CallerUptimeUs int64 `protobuf:"fixed64,6,opt,name=caller_uptime_us,json=callerUptimeUs,proto3" json:"caller_uptime_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -91,6 +96,20 @@ func (x *LookupRequest) GetCallerTimeUs() int64 {
 func (x *LookupRequest) GetReleasesRevision() uint64 {
 	if x != nil {
 		return x.ReleasesRevision
+	}
+	return 0
+}
+
+func (x *LookupRequest) GetCallerId() uint64 {
+	if x != nil {
+		return x.CallerId
+	}
+	return 0
+}
+
+func (x *LookupRequest) GetCallerUptimeUs() int64 {
+	if x != nil {
+		return x.CallerUptimeUs
 	}
 	return 0
 }
@@ -233,8 +252,11 @@ type LookupManyRequest struct {
 	// Leaves out the values of dense layers whose version is this or lower. Such a layer is found, and has a length
 	// of 0, also in the checksum. The caller must check that no layer with a higher version comes without a value.
 	KnownLayerVersion uint64 `protobuf:"fixed64,8,opt,name=known_layer_version,json=knownLayerVersion,proto3" json:"known_layer_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// These two are as in LookupRequest.
+	CallerId       uint64 `protobuf:"fixed64,9,opt,name=caller_id,json=callerId,proto3" json:"caller_id,omitempty"`
+	CallerUptimeUs int64  `protobuf:"fixed64,10,opt,name=caller_uptime_us,json=callerUptimeUs,proto3" json:"caller_uptime_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookupManyRequest) Reset() {
@@ -319,6 +341,20 @@ func (x *LookupManyRequest) GetTimeoutUs() uint64 {
 func (x *LookupManyRequest) GetKnownLayerVersion() uint64 {
 	if x != nil {
 		return x.KnownLayerVersion
+	}
+	return 0
+}
+
+func (x *LookupManyRequest) GetCallerId() uint64 {
+	if x != nil {
+		return x.CallerId
+	}
+	return 0
+}
+
+func (x *LookupManyRequest) GetCallerUptimeUs() int64 {
+	if x != nil {
+		return x.CallerUptimeUs
 	}
 	return 0
 }
@@ -445,8 +481,11 @@ type ScanRequest struct {
 	CallerTimeUs int64 `protobuf:"fixed64,6,opt,name=caller_time_us,json=callerTimeUs,proto3" json:"caller_time_us,omitempty"`
 	// As in LookupRequest.
 	ReleasesRevision uint64 `protobuf:"varint,7,opt,name=releases_revision,json=releasesRevision,proto3" json:"releases_revision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// These two are as in LookupRequest.
+	CallerId       uint64 `protobuf:"fixed64,8,opt,name=caller_id,json=callerId,proto3" json:"caller_id,omitempty"`
+	CallerUptimeUs int64  `protobuf:"fixed64,9,opt,name=caller_uptime_us,json=callerUptimeUs,proto3" json:"caller_uptime_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -524,6 +563,20 @@ func (x *ScanRequest) GetCallerTimeUs() int64 {
 func (x *ScanRequest) GetReleasesRevision() uint64 {
 	if x != nil {
 		return x.ReleasesRevision
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetCallerId() uint64 {
+	if x != nil {
+		return x.CallerId
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetCallerUptimeUs() int64 {
+	if x != nil {
+		return x.CallerUptimeUs
 	}
 	return 0
 }
@@ -731,12 +784,14 @@ var File_freshet_v1_lookup_proto protoreflect.FileDescriptor
 const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"\n" +
 	"\x17freshet/v1/lookup.proto\x12\n" +
-	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\x8a\x01\n" +
+	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\xd1\x01\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x06R\x03ids\x12$\n" +
 	"\x0ecaller_time_us\x18\x03 \x01(\x10R\fcallerTimeUs\x12+\n" +
-	"\x11releases_revision\x18\x04 \x01(\x04R\x10releasesRevision\"\xf2\x01\n" +
+	"\x11releases_revision\x18\x04 \x01(\x04R\x10releasesRevision\x12\x1b\n" +
+	"\tcaller_id\x18\x05 \x01(\x06R\bcallerId\x12(\n" +
+	"\x10caller_uptime_us\x18\x06 \x01(\x10R\x0ecallerUptimeUs\"\xf2\x01\n" +
 	"\x0eLookupResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x01(\fR\x06values\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x06R\bversions\x12\x14\n" +
@@ -745,7 +800,7 @@ const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"\x04host\x18\x05 \x01(\tR\x04host\x124\n" +
 	"\bgood_for\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\agoodFor\x12\x16\n" +
 	"\x06region\x18\a \x01(\tR\x06region\x12\x1a\n" +
-	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\x96\x02\n" +
+	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\xdd\x02\n" +
 	"\x11LookupManyRequest\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\rR\x06counts\x12\x10\n" +
@@ -756,7 +811,10 @@ const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"\x11releases_revision\x18\x06 \x01(\x04R\x10releasesRevision\x12\x1d\n" +
 	"\n" +
 	"timeout_us\x18\a \x01(\x04R\ttimeoutUs\x12.\n" +
-	"\x13known_layer_version\x18\b \x01(\x06R\x11knownLayerVersion\"\xf6\x01\n" +
+	"\x13known_layer_version\x18\b \x01(\x06R\x11knownLayerVersion\x12\x1b\n" +
+	"\tcaller_id\x18\t \x01(\x06R\bcallerId\x12(\n" +
+	"\x10caller_uptime_us\x18\n" +
+	" \x01(\x10R\x0ecallerUptimeUs\"\xf6\x01\n" +
 	"\x12LookupManyResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x01(\fR\x06values\x12\x1a\n" +
 	"\bversions\x18\x02 \x01(\fR\bversions\x12\x14\n" +
@@ -765,7 +823,7 @@ const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"\x04host\x18\x05 \x01(\tR\x04host\x124\n" +
 	"\bgood_for\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\agoodFor\x12\x16\n" +
 	"\x06region\x18\a \x01(\tR\x06region\x12\x1a\n" +
-	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\xdc\x01\n" +
+	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\xa3\x02\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1d\n" +
 	"\n" +
@@ -774,7 +832,9 @@ const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"\x04part\x18\x04 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x05 \x01(\rR\x05parts\x12$\n" +
 	"\x0ecaller_time_us\x18\x06 \x01(\x10R\fcallerTimeUs\x12+\n" +
-	"\x11releases_revision\x18\a \x01(\x04R\x10releasesRevision\"\x80\x02\n" +
+	"\x11releases_revision\x18\a \x01(\x04R\x10releasesRevision\x12\x1b\n" +
+	"\tcaller_id\x18\b \x01(\x06R\bcallerId\x12(\n" +
+	"\x10caller_uptime_us\x18\t \x01(\x10R\x0ecallerUptimeUs\"\x80\x02\n" +
 	"\fScanResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\fR\x06values\x12\x1a\n" +

@@ -18,6 +18,7 @@
 // A node may also be frozen together with all its senders, or have none, as on the origin. So a sender dates its marks
 // by each receiver's clock too, for that receiver alone (receivers.go). If that receiver was frozen too, only a
 // caller's clock is left. So what that has gained also counts against every older proof, whatever marks have come since (doubt.go).
+// A caller that names itself is remembered across connections, together with a clock that is never stepped (callers.go).
 // So does a step that the node's wall clock shares with the origin's, as NTP makes after a freeze of the callers too (shared_step.go).
 //
 // journal/frozen-clocks.md has the other designs, and what this one leaves open.
@@ -67,6 +68,7 @@ type Detector struct {
 	tolerance time.Duration
 	own       Clock
 	pauses    pauses
+	callers   callers
 
 	// lost is all the time that the node's clock is known to have missed, and corrections is how often that has grown.
 	lost        duration

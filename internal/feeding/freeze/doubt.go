@@ -14,7 +14,7 @@ import (
 //
 // The time that a caller's clock has gained since a proof was made counts as that proof's age, in the answers to that caller.
 //
-// A caller that is new is taken to have agreed with the cluster's clocks until then. Proofs that were made after the
+// A caller that is new, or has no name (callers.go), is taken to have agreed with the cluster's clocks until then. Proofs that were made after the
 // gain was seen are not touched, so the doubt ends when the frontier has passed that moment.
 
 // baseline follows one clock's offset (see Clock), as it was when the oldest proof in use was made. The zero value has had no reading.

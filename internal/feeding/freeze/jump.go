@@ -27,6 +27,8 @@ type Clock struct {
 	steady atomic.Bool
 	// baseline is for Detector.Doubt.
 	baseline baseline
+	// lastCaller is the one that last named itself on this clock's connection; see callers.go.
+	lastCaller atomic.Pointer[caller]
 
 	mu   sync.Mutex
 	read bool

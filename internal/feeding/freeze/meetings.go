@@ -24,8 +24,10 @@ func (d *Detector) MetAt(receiver Receiver, now time.Duration) time.Duration {
 	if known, found := d.meetings[receiver.Name]; found && known.Receiver == receiver {
 		return known.at
 	}
-	if len(d.meetings) >= manySenders {
-		maps.DeleteFunc(d.meetings, func(_ string, other meeting) bool { return d.longAgo(now, other.at) })
+	if len(d.meetings) >= mostReceivers { // one that is forgotten only waits for a check again
+		maps.DeleteFunc(d.meetings, func(_ string, other meeting) bool {
+			return d.longAgo(now, other.at) || len(d.meetings) >= mostReceivers
+		})
 	}
 	d.meetings[receiver.Name] = meeting{receiver, now}
 	return now

@@ -172,6 +172,7 @@ func (p *Peer) predatesFreeze() bool { return p.node.freezes.Ended(p.clocks.gene
 // Say that two relays are frozen together, and one restarts with its wall clock still behind. It shows the other no jump, and has
 // no earlier reading of the origin's clock. It would keep marks that look too young, and pass them on to its hosts.
 // So would one that has already found out. So a relay sends it no marks until its own clock has been checked since they met.
+// The same goes for a host. That costs a new one nothing in a cut, since it needs a mark from after its start anyway.
 func (p *Peer) holdsMarks() bool {
 	if checkedSince := p.node.hooks.ClockCheckedSince; checkedSince != nil {
 		return !checkedSince(p.SentAt(0))
@@ -183,10 +184,7 @@ func (p *Peer) holdsMarks() bool {
 	return metAt == nil || p.node.freezes.CheckedAt() <= *metAt
 }
 
-// waitsForCheck leaves out a host that has never found a freeze, which must be able to start during a cut. Its callers' clocks guard it.
-func (p *Peer) waitsForCheck() bool {
-	return p.node.passesOnMarks() && (p.Remote.Role == Relay || p.clocks.remote.Load().GetCorrections() > 0)
-}
+func (p *Peer) waitsForCheck() bool { return p.node.passesOnMarks() && p.Remote.Role != Origin }
 
 func (n *Node) passesOnMarks() bool { return n.options.Wall != nil && !n.hooks.MakesMarks }
 

@@ -211,7 +211,8 @@ func (p *Pool) greet(ctx context.Context, c *connection, table string) error {
 	if _, err := io.WriteString(c, Preface); err != nil {
 		return err
 	}
-	empty := &freshetv1.LookupManyRequest{Tables: []string{table}, Counts: []uint32{0}, CallerTimeUs: time.Now().UnixMicro()}
+	empty := &freshetv1.LookupManyRequest{Tables: []string{table}, Counts: []uint32{0}}
+	SetCallerClocks(empty, time.Now())
 	call := p.newCall(c, empty)
 	call.complete(context.Background()) // Close ends it by closing the socket
 	_, err := call.outcome()

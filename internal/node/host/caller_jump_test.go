@@ -1,6 +1,7 @@
 package host
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -110,4 +111,49 @@ func TestNoNewMarkVouchesForAProofFromBeforeACallersClockJumped(t *testing.T) {
 
 	holdBack([partitions]bool{})
 	r.await(func() error { return ranOn(behind, time.Hour) })
+}
+
+// Each lookup has a new connection, as after a freeze. Partition 0 rests on an old mark whenever it is held back.
+func TestAHostRemembersACallersClocksAcrossConnections(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t)
+	r.publish(items, model(100, 1))
+	options := r.hostOptions(whole)
+	host, _ := r.startHost(options)
+	r.await(r.holds(host, "items", model(100, 1)))
+	var all []uint64
+	for id := range uint64(100) {
+		all = append(all, id)
+	}
+	began := time.Now()
+	lookUp := func(caller uint64, wallAhead, uptimeAhead time.Duration) error {
+		connection, err := grpc.NewClient(options.Listen, grpc.WithTransportCredentials(insecure.NewCredentials()))
+		r.check(err)
+		defer connection.Close()
+		_, err = freshetv1.NewLookupServiceClient(connection).Lookup(t.Context(), &freshetv1.LookupRequest{
+			Table: "items", Ids: all, CallerTimeUs: time.Now().Add(wallAhead).UnixMicro(),
+			CallerId: caller, CallerUptimeUs: (time.Since(began) + uptimeAhead).Microseconds(),
+		})
+		return err
+	}
+	holdBack := func(unmarked [partitions]bool) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.unmarked = unmarked
+	}
+	// A host passes over first readings for a second after it was held up, so each try has a new caller.
+	caller := uint64(0)
+	r.await(func() error {
+		caller++
+		holdBack([partitions]bool{})
+		r.await(func() error { return lookUp(caller, 0, 0) })
+		holdBack([partitions]bool{0: true})
+		if err := lookUp(caller, 0, time.Hour); !strings.Contains(status.Convert(err).Message(), "may have been frozen") {
+			return fmt.Errorf("a caller got %v for rows that are an hour old by its uptime", err)
+		}
+		return nil
+	})
+	r.check(lookUp(caller+1, 0, time.Hour))
+	holdBack([partitions]bool{})
+	r.await(func() error { return lookUp(caller, 0, time.Hour) })
 }

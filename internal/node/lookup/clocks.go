@@ -23,25 +23,37 @@ type callClock struct{ jump time.Duration }
 
 func (c callClock) now() time.Duration { return clock.Now() + c.jump }
 
-// clockFor compares the node's clock with that of a call which has just arrived.
+// clocked is a request that carries its caller's clocks.
+type clocked interface {
+	GetCallerTimeUs() int64
+	GetCallerId() uint64
+	GetCallerUptimeUs() int64
+}
+
+func clocksOf(request clocked) freeze.CallerReading {
+	return freeze.CallerReading{Wall: freeze.Micros(request.GetCallerTimeUs()), ID: request.GetCallerId(), Uptime: freeze.Micros(request.GetCallerUptimeUs())}
+}
+
+// clockFor compares the node's clock with those of a call's caller. arrived must have just been read.
 // If a jump alone would make the node refuse the call, it first waits a little for a proof from after the jump.
 // The answer depends on the copies of table's model, in the partitions that partitionsRead lists.
-func (s *Service) clockFor(ctx context.Context, arrived time.Duration, callerMicros int64, table string, partitionsRead func(*shardRows) []partition.ID) (callClock, error) {
+func (s *Service) clockFor(ctx context.Context, arrived time.Duration, reading freeze.CallerReading, table string, partitionsRead func(*shardRows) []partition.ID) (callClock, error) {
 	held := s.rows.Load()
 	if held == nil {
 		return callClock{}, s.Refuse(s.waiting())
 	}
 	freezes := held.Freezes()
-	freezes.TickIfStepped(clock.Now())
-	caller, reading := port.CallerClock(ctx), freeze.Micros(callerMicros)
-	jump, doubt := freezes.ForCaller(caller, arrived, reading), freezes.Doubt(caller, arrived, reading)
-	if jump.By == 0 && doubt.By == 0 && freezes.SharedStep().By == 0 {
+	freezes.TickIfStepped(arrived)
+	connection := port.CallerClock(ctx)
+	jump := freezes.ForCaller(connection, arrived, reading.Wall)
+	byWall, byUptime := freezes.Doubts(connection, arrived, reading)
+	if jump.By == 0 && byWall.By == 0 && byUptime.By == 0 && freezes.SharedStep().By == 0 {
 		return callClock{}, nil
 	}
 	model, read := held.ModelOf(table), partitionsRead(held)
 	for now := arrived; ; now = clock.Now() {
 		counted := jump
-		for _, doubt := range []freeze.Jump{doubt, freezes.SharedStep()} { // the step may come or go while the call waits
+		for _, doubt := range []freeze.Jump{byWall, byUptime, freezes.SharedStep()} { // the step may come or go while the call waits
 			if doubt.By > counted.By && held.HasProofUpTo(doubt.SeenAt, model, read) {
 				counted = doubt
 			}
@@ -67,7 +79,7 @@ func (s *Service) clockFor(ctx context.Context, arrived time.Duration, callerMic
 func (s *Service) refuseForJump(held *shardRows, doubtful partition.CopyID, jump time.Duration) error {
 	detail := &freshetv1.NotReady{Host: s.name, Partition: uint32(doubtful.Partition)}
 	detail.Reason = fmt.Sprintf("the caller's clock or another has jumped %v ahead, so the host may have been frozen, "+
-		"and it has not caught up with the origin since: check the machines' clocks, and the link to the origin", jump.Round(time.Second))
+		"and it has not caught up with the origin since: check the machines' clocks, and the link to the origin", jump.Round(time.Millisecond))
 	fresh, _ := held.SortByJump(clock.Now(), doubtful.Model, held.Partitions(), jump)
 	detail.ReadyPartitions = numbers(fresh)
 	return notReadyError(detail)

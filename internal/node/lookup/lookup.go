@@ -26,6 +26,7 @@ func (s *Service) Lookup(ctx context.Context, request *freshetv1.LookupRequest) 
 	packed, err := s.serve(ctx, &sum, &freshetv1.LookupManyRequest{
 		Tables: []string{request.Table}, Counts: []uint32{uint32(len(request.Ids))},
 		Ids: answer.Pack(request.Ids), CallerTimeUs: request.CallerTimeUs, ReleasesRevision: request.ReleasesRevision,
+		CallerId: request.CallerId, CallerUptimeUs: request.CallerUptimeUs,
 	})
 	if err != nil {
 		return nil, err
@@ -68,7 +69,7 @@ func (s *Service) lookup(ctx context.Context, arrived time.Duration, sum *answer
 		return nil, err
 	}
 	partitionsRead := func(held *shardRows) []partition.ID { return held.partitionsOf(request) }
-	callClock, err := s.clockFor(ctx, arrived, request.CallerTimeUs, request.Tables[0], partitionsRead)
+	callClock, err := s.clockFor(ctx, arrived, clocksOf(request), request.Tables[0], partitionsRead)
 	if err != nil {
 		return nil, err
 	}

@@ -56,7 +56,7 @@ func parseCursor(token []byte, holds []partition.ID) (cursor, error) {
 
 // Scan answers with one page of one partition.
 func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*freshetv1.ScanResponse, error) {
-	callClock, err := s.clockFor(ctx, clock.Now(), request.CallerTimeUs, request.Table, (*shardRows).Partitions)
+	callClock, err := s.clockFor(ctx, clock.Now(), clocksOf(request), request.Table, (*shardRows).Partitions)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ So gRPC alone deals with bursts, and with a host that is down, distrusted or in 
 
 import collections
 import contextlib
+import secrets
 import select
 import socket
 import ssl
@@ -23,6 +24,8 @@ from freshet.node import ClusterPin
 from freshet.v1.lookup_pb2 import LookupManyRequest, LookupManyResponse
 
 _PREFACE = b"\xf6L1"
+#: Names this process's monotonic clock to every host. A forked child has the same clock, and so keeps the name.
+_CALLER_ID = secrets.randbits(64) | 1
 _HEADER = struct.Struct("<II")
 _REFUSED = 2**32 - 1
 _MAX_ANSWER_BYTES = 96 << 20
@@ -38,6 +41,13 @@ _NO_BYTES = memoryview(b"")
 #: Buffers of earlier answers. A new one costs a page fault for every 4 KiB, which takes longer than decrypting them.
 _spare: collections.deque[NDArray[np.uint8]] = collections.deque(maxlen=8)
 _MOST_SPARE_BYTES = 8 << 20
+
+
+def set_caller_clocks(request: LookupManyRequest) -> None:
+    """They show a host that it has been frozen."""
+    request.caller_time_us = time.time_ns() // 1000
+    request.caller_id = _CALLER_ID
+    request.caller_uptime_us = time.monotonic_ns() // 1000
 
 
 def timeout_us(seconds: float) -> int:
@@ -196,7 +206,8 @@ class Pool:
         except (OSError, ValueError):
             return
         self._open.add(connection)
-        empty = LookupManyRequest(tables=[table], counts=[0], caller_time_us=time.time_ns() // 1000)
+        empty = LookupManyRequest(tables=[table], counts=[0])
+        set_caller_clocks(empty)
         call = DirectCall(self, connection, _PREFACE + self._frame(empty))
         while not advance_any([call], TIMEOUT):
             pass

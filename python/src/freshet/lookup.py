@@ -12,7 +12,7 @@ import numpy as np
 from google.rpc.status_pb2 import Status  # type: ignore[import-untyped]
 
 from freshet.arrays import Positions, split
-from freshet.direct import DirectCall, timeout_us
+from freshet.direct import DirectCall, set_caller_clocks, timeout_us
 from freshet.discovery import Host, Refusal, Routes
 from freshet.errors import FreshetError, NotReadyError, explain
 from freshet.host_load import FAIR_WAIT, Spareness
@@ -355,7 +355,7 @@ class Lookup:
             node = sheltered(node.redial)
             self._redialled.append(node)
         request.question = self._rows.question(request.positions)
-        request.question.caller_time_us = time.time_ns() // 1000
+        set_caller_clocks(request.question)
         request.question.releases_revision = self._routes.releases.revision
         request.question.timeout_us = timeout_us(self._deadline - now)
         pool = host.direct if not by_grpc and host not in before else None

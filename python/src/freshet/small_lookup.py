@@ -15,7 +15,7 @@ import numpy as np
 
 from freshet.answers import checksum_of_heads
 from freshet.arrays import Ids
-from freshet.direct import DirectCall, timeout_us
+from freshet.direct import DirectCall, set_caller_clocks, timeout_us
 from freshet.discovery import Host, Routes
 from freshet.inbox import Inbox
 from freshet.rows import Lifetime, Rows
@@ -93,11 +93,11 @@ class SmallLookup:
                 tables=share.counts.keys(),
                 counts=share.counts.values(),
                 ids=struct.pack(f"<{len(share.ids)}Q", *share.ids),
-                caller_time_us=time.time_ns() // 1000,
                 timeout_us=timeout_us(timeout),
                 means_base=means_base,
                 releases_revision=self._routes.releases.revision,
             )
+            set_caller_clocks(share.question)
             call = share.host.direct.start(share.question) if share.host.direct else None
             if call is None:
                 return False

@@ -9,7 +9,7 @@ from freshet.v1.lookup_pb2 import LookupManyRequest
 def test_a_lookup_carries_the_callers_clock_and_is_answered_though_that_is_wrong(reader, eventually, monkeypatch):
     ids = np.arange(100)
     eventually(lambda: reader.lookup("users", ids).answered.all())
-    sent = []
+    sent, began = [], time.monotonic_ns() // 1000
 
     def record(**fields):
         sent.append(LookupManyRequest(**fields))
@@ -20,3 +20,5 @@ def test_a_lookup_carries_the_callers_clock_and_is_answered_though_that_is_wrong
     monkeypatch.setattr(time, "time_ns", lambda: in_an_hour)
     assert reader.lookup("users", ids).answered.all()
     assert {request.caller_time_us for request in sent} == {in_an_hour // 1000}
+    assert len({request.caller_id for request in sent} - {0}) == 1
+    assert all(began <= request.caller_uptime_us <= time.monotonic_ns() // 1000 for request in sent)

@@ -15,7 +15,7 @@ _sym_db = _symbol_database.Default()
 from google.protobuf import duration_pb2 as google_dot_protobuf_dot_duration__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17\x66reshet/v1/lookup.proto\x12\nfreshet.v1\x1a\x1egoogle/protobuf/duration.proto\"^\n\rLookupRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\x0b\n\x03ids\x18\x02 \x03(\x06\x12\x16\n\x0e\x63\x61ller_time_us\x18\x03 \x01(\x10\x12\x19\n\x11releases_revision\x18\x04 \x01(\x04\"\xaf\x01\n\x0eLookupResponse\x12\x0e\n\x06values\x18\x01 \x01(\x0c\x12\x10\n\x08versions\x18\x02 \x03(\x06\x12\r\n\x05\x66ound\x18\x03 \x03(\x08\x12\x0f\n\x07lengths\x18\x04 \x03(\r\x12\x0c\n\x04host\x18\x05 \x01(\t\x12+\n\x08good_for\x18\x06 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x0e\n\x06region\x18\x07 \x01(\t\x12\x10\n\x08\x63hecksum\x18\x08 \x01(\x06\"\xb8\x01\n\x11LookupManyRequest\x12\x0e\n\x06tables\x18\x01 \x03(\t\x12\x0e\n\x06\x63ounts\x18\x02 \x03(\r\x12\x0b\n\x03ids\x18\x03 \x01(\x0c\x12\x16\n\x0e\x63\x61ller_time_us\x18\x04 \x01(\x10\x12\x12\n\nmeans_base\x18\x05 \x01(\x08\x12\x19\n\x11releases_revision\x18\x06 \x01(\x04\x12\x12\n\ntimeout_us\x18\x07 \x01(\x04\x12\x1b\n\x13known_layer_version\x18\x08 \x01(\x06\"\xb3\x01\n\x12LookupManyResponse\x12\x0e\n\x06values\x18\x01 \x01(\x0c\x12\x10\n\x08versions\x18\x02 \x01(\x0c\x12\r\n\x05\x66ound\x18\x03 \x01(\x0c\x12\x0f\n\x07lengths\x18\x04 \x03(\r\x12\x0c\n\x04host\x18\x05 \x01(\t\x12+\n\x08good_for\x18\x06 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x0e\n\x06region\x18\x07 \x01(\t\x12\x10\n\x08\x63hecksum\x18\x08 \x01(\x06\"\x93\x01\n\x0bScanRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\x12\n\npage_token\x18\x02 \x01(\x0c\x12\x11\n\tpage_size\x18\x03 \x01(\r\x12\x0c\n\x04part\x18\x04 \x01(\r\x12\r\n\x05parts\x18\x05 \x01(\r\x12\x16\n\x0e\x63\x61ller_time_us\x18\x06 \x01(\x10\x12\x19\n\x11releases_revision\x18\x07 \x01(\x04\"\xb6\x01\n\x0cScanResponse\x12\x0b\n\x03ids\x18\x01 \x03(\x06\x12\x0e\n\x06values\x18\x02 \x01(\x0c\x12\x10\n\x08versions\x18\x03 \x03(\x06\x12\x0f\n\x07lengths\x18\x04 \x03(\r\x12\x17\n\x0fnext_page_token\x18\x05 \x01(\x0c\x12+\n\x08good_for\x18\x06 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x0e\n\x06region\x18\x07 \x01(\t\x12\x10\n\x08\x63hecksum\x18\x08 \x01(\x06\"\x9c\x01\n\x08NotReady\x12\x0c\n\x04host\x18\x01 \x01(\t\x12\x11\n\tpartition\x18\x02 \x01(\r\x12\x0e\n\x06reason\x18\x03 \x01(\t\x12&\n\x03\x61ge\x18\x04 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x18\n\x10ready_partitions\x18\x05 \x03(\r\x12\x1d\n\x15more_ready_partitions\x18\x06 \x01(\x0c\x32\xd8\x01\n\rLookupService\x12?\n\x06Lookup\x12\x19.freshet.v1.LookupRequest\x1a\x1a.freshet.v1.LookupResponse\x12K\n\nLookupMany\x12\x1d.freshet.v1.LookupManyRequest\x1a\x1e.freshet.v1.LookupManyResponse\x12\x39\n\x04Scan\x12\x17.freshet.v1.ScanRequest\x1a\x18.freshet.v1.ScanResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17\x66reshet/v1/lookup.proto\x12\nfreshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\x8b\x01\n\rLookupRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\x0b\n\x03ids\x18\x02 \x03(\x06\x12\x16\n\x0e\x63\x61ller_time_us\x18\x03 \x01(\x10\x12\x19\n\x11releases_revision\x18\x04 \x01(\x04\x12\x11\n\tcaller_id\x18\x05 \x01(\x06\x12\x18\n\x10\x63\x61ller_uptime_us\x18\x06 \x01(\x10\"\xaf\x01\n\x0eLookupResponse\x12\x0e\n\x06values\x18\x01 \x01(\x0c\x12\x10\n\x08versions\x18\x02 \x03(\x06\x12\r\n\x05\x66ound\x18\x03 \x03(\x08\x12\x0f\n\x07lengths\x18\x04 \x03(\r\x12\x0c\n\x04host\x18\x05 \x01(\t\x12+\n\x08good_for\x18\x06 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x0e\n\x06region\x18\x07 \x01(\t\x12\x10\n\x08\x63hecksum\x18\x08 \x01(\x06\"\xe5\x01\n\x11LookupManyRequest\x12\x0e\n\x06tables\x18\x01 \x03(\t\x12\x0e\n\x06\x63ounts\x18\x02 \x03(\r\x12\x0b\n\x03ids\x18\x03 \x01(\x0c\x12\x16\n\x0e\x63\x61ller_time_us\x18\x04 \x01(\x10\x12\x12\n\nmeans_base\x18\x05 \x01(\x08\x12\x19\n\x11releases_revision\x18\x06 \x01(\x04\x12\x12\n\ntimeout_us\x18\x07 \x01(\x04\x12\x1b\n\x13known_layer_version\x18\x08 \x01(\x06\x12\x11\n\tcaller_id\x18\t \x01(\x06\x12\x18\n\x10\x63\x61ller_uptime_us\x18\n \x01(\x10\"\xb3\x01\n\x12LookupManyResponse\x12\x0e\n\x06values\x18\x01 \x01(\x0c\x12\x10\n\x08versions\x18\x02 \x01(\x0c\x12\r\n\x05\x66ound\x18\x03 \x01(\x0c\x12\x0f\n\x07lengths\x18\x04 \x03(\r\x12\x0c\n\x04host\x18\x05 \x01(\t\x12+\n\x08good_for\x18\x06 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x0e\n\x06region\x18\x07 \x01(\t\x12\x10\n\x08\x63hecksum\x18\x08 \x01(\x06\"\xc0\x01\n\x0bScanRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\x12\n\npage_token\x18\x02 \x01(\x0c\x12\x11\n\tpage_size\x18\x03 \x01(\r\x12\x0c\n\x04part\x18\x04 \x01(\r\x12\r\n\x05parts\x18\x05 \x01(\r\x12\x16\n\x0e\x63\x61ller_time_us\x18\x06 \x01(\x10\x12\x19\n\x11releases_revision\x18\x07 \x01(\x04\x12\x11\n\tcaller_id\x18\x08 \x01(\x06\x12\x18\n\x10\x63\x61ller_uptime_us\x18\t \x01(\x10\"\xb6\x01\n\x0cScanResponse\x12\x0b\n\x03ids\x18\x01 \x03(\x06\x12\x0e\n\x06values\x18\x02 \x01(\x0c\x12\x10\n\x08versions\x18\x03 \x03(\x06\x12\x0f\n\x07lengths\x18\x04 \x03(\r\x12\x17\n\x0fnext_page_token\x18\x05 \x01(\x0c\x12+\n\x08good_for\x18\x06 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x0e\n\x06region\x18\x07 \x01(\t\x12\x10\n\x08\x63hecksum\x18\x08 \x01(\x06\"\x9c\x01\n\x08NotReady\x12\x0c\n\x04host\x18\x01 \x01(\t\x12\x11\n\tpartition\x18\x02 \x01(\r\x12\x0e\n\x06reason\x18\x03 \x01(\t\x12&\n\x03\x61ge\x18\x04 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x18\n\x10ready_partitions\x18\x05 \x03(\r\x12\x1d\n\x15more_ready_partitions\x18\x06 \x01(\x0c\x32\xd8\x01\n\rLookupService\x12?\n\x06Lookup\x12\x19.freshet.v1.LookupRequest\x1a\x1a.freshet.v1.LookupResponse\x12K\n\nLookupMany\x12\x1d.freshet.v1.LookupManyRequest\x1a\x1e.freshet.v1.LookupManyResponse\x12\x39\n\x04Scan\x12\x17.freshet.v1.ScanRequest\x1a\x18.freshet.v1.ScanResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -23,20 +23,20 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'freshet.v1.lookup_pb2', _gl
 if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1'
-  _globals['_LOOKUPREQUEST']._serialized_start=71
-  _globals['_LOOKUPREQUEST']._serialized_end=165
-  _globals['_LOOKUPRESPONSE']._serialized_start=168
-  _globals['_LOOKUPRESPONSE']._serialized_end=343
-  _globals['_LOOKUPMANYREQUEST']._serialized_start=346
-  _globals['_LOOKUPMANYREQUEST']._serialized_end=530
-  _globals['_LOOKUPMANYRESPONSE']._serialized_start=533
-  _globals['_LOOKUPMANYRESPONSE']._serialized_end=712
-  _globals['_SCANREQUEST']._serialized_start=715
-  _globals['_SCANREQUEST']._serialized_end=862
-  _globals['_SCANRESPONSE']._serialized_start=865
-  _globals['_SCANRESPONSE']._serialized_end=1047
-  _globals['_NOTREADY']._serialized_start=1050
-  _globals['_NOTREADY']._serialized_end=1206
-  _globals['_LOOKUPSERVICE']._serialized_start=1209
-  _globals['_LOOKUPSERVICE']._serialized_end=1425
+  _globals['_LOOKUPREQUEST']._serialized_start=72
+  _globals['_LOOKUPREQUEST']._serialized_end=211
+  _globals['_LOOKUPRESPONSE']._serialized_start=214
+  _globals['_LOOKUPRESPONSE']._serialized_end=389
+  _globals['_LOOKUPMANYREQUEST']._serialized_start=392
+  _globals['_LOOKUPMANYREQUEST']._serialized_end=621
+  _globals['_LOOKUPMANYRESPONSE']._serialized_start=624
+  _globals['_LOOKUPMANYRESPONSE']._serialized_end=803
+  _globals['_SCANREQUEST']._serialized_start=806
+  _globals['_SCANREQUEST']._serialized_end=998
+  _globals['_SCANRESPONSE']._serialized_start=1001
+  _globals['_SCANRESPONSE']._serialized_end=1183
+  _globals['_NOTREADY']._serialized_start=1186
+  _globals['_NOTREADY']._serialized_end=1342
+  _globals['_LOOKUPSERVICE']._serialized_start=1345
+  _globals['_LOOKUPSERVICE']._serialized_end=1561
 # @@protoc_insertion_point(module_scope)

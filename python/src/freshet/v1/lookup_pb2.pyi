@@ -7,16 +7,20 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class LookupRequest(_message.Message):
-    __slots__ = ("table", "ids", "caller_time_us", "releases_revision")
+    __slots__ = ("table", "ids", "caller_time_us", "releases_revision", "caller_id", "caller_uptime_us")
     TABLE_FIELD_NUMBER: _ClassVar[int]
     IDS_FIELD_NUMBER: _ClassVar[int]
     CALLER_TIME_US_FIELD_NUMBER: _ClassVar[int]
     RELEASES_REVISION_FIELD_NUMBER: _ClassVar[int]
+    CALLER_ID_FIELD_NUMBER: _ClassVar[int]
+    CALLER_UPTIME_US_FIELD_NUMBER: _ClassVar[int]
     table: str
     ids: _containers.RepeatedScalarFieldContainer[int]
     caller_time_us: int
     releases_revision: int
-    def __init__(self, table: _Optional[str] = ..., ids: _Optional[_Iterable[int]] = ..., caller_time_us: _Optional[int] = ..., releases_revision: _Optional[int] = ...) -> None: ...
+    caller_id: int
+    caller_uptime_us: int
+    def __init__(self, table: _Optional[str] = ..., ids: _Optional[_Iterable[int]] = ..., caller_time_us: _Optional[int] = ..., releases_revision: _Optional[int] = ..., caller_id: _Optional[int] = ..., caller_uptime_us: _Optional[int] = ...) -> None: ...
 
 class LookupResponse(_message.Message):
     __slots__ = ("values", "versions", "found", "lengths", "host", "good_for", "region", "checksum")
@@ -39,7 +43,7 @@ class LookupResponse(_message.Message):
     def __init__(self, values: _Optional[bytes] = ..., versions: _Optional[_Iterable[int]] = ..., found: _Optional[_Iterable[bool]] = ..., lengths: _Optional[_Iterable[int]] = ..., host: _Optional[str] = ..., good_for: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., region: _Optional[str] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class LookupManyRequest(_message.Message):
-    __slots__ = ("tables", "counts", "ids", "caller_time_us", "means_base", "releases_revision", "timeout_us", "known_layer_version")
+    __slots__ = ("tables", "counts", "ids", "caller_time_us", "means_base", "releases_revision", "timeout_us", "known_layer_version", "caller_id", "caller_uptime_us")
     TABLES_FIELD_NUMBER: _ClassVar[int]
     COUNTS_FIELD_NUMBER: _ClassVar[int]
     IDS_FIELD_NUMBER: _ClassVar[int]
@@ -48,6 +52,8 @@ class LookupManyRequest(_message.Message):
     RELEASES_REVISION_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_US_FIELD_NUMBER: _ClassVar[int]
     KNOWN_LAYER_VERSION_FIELD_NUMBER: _ClassVar[int]
+    CALLER_ID_FIELD_NUMBER: _ClassVar[int]
+    CALLER_UPTIME_US_FIELD_NUMBER: _ClassVar[int]
     tables: _containers.RepeatedScalarFieldContainer[str]
     counts: _containers.RepeatedScalarFieldContainer[int]
     ids: bytes
@@ -56,7 +62,9 @@ class LookupManyRequest(_message.Message):
     releases_revision: int
     timeout_us: int
     known_layer_version: int
-    def __init__(self, tables: _Optional[_Iterable[str]] = ..., counts: _Optional[_Iterable[int]] = ..., ids: _Optional[bytes] = ..., caller_time_us: _Optional[int] = ..., means_base: bool = ..., releases_revision: _Optional[int] = ..., timeout_us: _Optional[int] = ..., known_layer_version: _Optional[int] = ...) -> None: ...
+    caller_id: int
+    caller_uptime_us: int
+    def __init__(self, tables: _Optional[_Iterable[str]] = ..., counts: _Optional[_Iterable[int]] = ..., ids: _Optional[bytes] = ..., caller_time_us: _Optional[int] = ..., means_base: bool = ..., releases_revision: _Optional[int] = ..., timeout_us: _Optional[int] = ..., known_layer_version: _Optional[int] = ..., caller_id: _Optional[int] = ..., caller_uptime_us: _Optional[int] = ...) -> None: ...
 
 class LookupManyResponse(_message.Message):
     __slots__ = ("values", "versions", "found", "lengths", "host", "good_for", "region", "checksum")
@@ -79,7 +87,7 @@ class LookupManyResponse(_message.Message):
     def __init__(self, values: _Optional[bytes] = ..., versions: _Optional[bytes] = ..., found: _Optional[bytes] = ..., lengths: _Optional[_Iterable[int]] = ..., host: _Optional[str] = ..., good_for: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., region: _Optional[str] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
-    __slots__ = ("table", "page_token", "page_size", "part", "parts", "caller_time_us", "releases_revision")
+    __slots__ = ("table", "page_token", "page_size", "part", "parts", "caller_time_us", "releases_revision", "caller_id", "caller_uptime_us")
     TABLE_FIELD_NUMBER: _ClassVar[int]
     PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     PAGE_SIZE_FIELD_NUMBER: _ClassVar[int]
@@ -87,6 +95,8 @@ class ScanRequest(_message.Message):
     PARTS_FIELD_NUMBER: _ClassVar[int]
     CALLER_TIME_US_FIELD_NUMBER: _ClassVar[int]
     RELEASES_REVISION_FIELD_NUMBER: _ClassVar[int]
+    CALLER_ID_FIELD_NUMBER: _ClassVar[int]
+    CALLER_UPTIME_US_FIELD_NUMBER: _ClassVar[int]
     table: str
     page_token: bytes
     page_size: int
@@ -94,7 +104,9 @@ class ScanRequest(_message.Message):
     parts: int
     caller_time_us: int
     releases_revision: int
-    def __init__(self, table: _Optional[str] = ..., page_token: _Optional[bytes] = ..., page_size: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., caller_time_us: _Optional[int] = ..., releases_revision: _Optional[int] = ...) -> None: ...
+    caller_id: int
+    caller_uptime_us: int
+    def __init__(self, table: _Optional[str] = ..., page_token: _Optional[bytes] = ..., page_size: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., caller_time_us: _Optional[int] = ..., releases_revision: _Optional[int] = ..., caller_id: _Optional[int] = ..., caller_uptime_us: _Optional[int] = ...) -> None: ...
 
 class ScanResponse(_message.Message):
     __slots__ = ("ids", "values", "versions", "lengths", "next_page_token", "good_for", "region", "checksum")
