@@ -23,6 +23,20 @@ Dropping that room was not right either, since it is what slows a lone importer 
 **What refusals cost.** A lane pauses for up to 2 s after one. It used to send its whole window again, of up to 32 parts, all in vain behind the first. Now it sends one part until the next acknowledgement, in Go and in Python.
 Once the group recovers, a refused trainer is up to 2 s late in noticing. A stream of `PublishToGroup` carries one group, so it still waits.
 
+## Measured
+
+These ran on three cores of a busy machine. While one group stalled, a publish to its leader's sound groups took at most 0.4, 0.3, 0.2 and 0.1 s in four runs of 40 to 75 s, as did one to any other leader. Before, it waited 35 s.
+
+Plain overload should meet no refusal. So twenty trainers offered three nodes parts of 4 MiB, at about eleven times what they could take, in turns. Neither version refused a request or failed a batch.
+
+| | MB a second, in two runs |
+|---|---|
+| `bbf1eae2` | 59; 76 |
+| with the shares | 68; 70 |
+| and with [joined repeats](bugs/1344-stalled-group-logs-its-rows-twice.md) and [the mended window](bugs/1681-a-window-grew-on-a-flattering-round-trip.md) | 74; 74 |
+
+The bytes that refused trainers send again were not measured.
+
 **What is left.** More than 64 stalled groups on one node, or five that each hold a dense layer of 64 MiB beyond the shared room, can reach the 512 MiB. The other groups are then refused too.
 A trainer's own 64 MiB are still shared by its lanes, so `Submit` blocks in the end if a group stays stuck.
 
