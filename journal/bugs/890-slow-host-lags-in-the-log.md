@@ -20,7 +20,7 @@ We thought that the relay would have to tell a host that is losing ground from o
 
 **Fix.** It need not. A round helps only if the rows, each sent once, are shorter than the blocks that change them, and then it helps a host that is gaining too. So at each receipt of a host that lags by a sixteenth of the target,
 the relay [samples](../../internal/feeding/feed/outrun.go) 64 rows of those blocks, and counts how many are a row's last change. It sends whichever is shorter. [It was later](../back-to-the-log.md) limited to a host whose lag grows, at a relay that has CPU to spare.
-A backlog could take over only 8 MB of the log at once, so a longer stretch is now [recorded in steps](../../internal/feeding/feed/setback.go).
+A backlog could take over only 8 MB of the log at once, so a longer stretch is now recorded in steps. [Rounds](../rounds-in-place-of-backlogs.md) later replaced that backlog.
 
 With the default target nothing changes for a lag of under 37 s. A card that carries neither the blocks nor a round in time still makes its host refuse, as it must.
 

@@ -608,6 +608,8 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1510: [A retired release's rollback never ended](1510-rollback-of-a-retired-release.md)
 - 1511: [A removed region kept an earlier, longer bound in force](1511-removed-region-keeps-a-bound.md)
 - 1530: [A signal's handler that joined a worker thread made that thread's publish time out](1530-handler-that-joins-a-worker.md)
+- 1331: [Slow hosts stop both relays' imports, and healthy hosts fall behind](1331-slow-hosts-stall-their-relays.md)
+- 1332: [Slow hosts' backlogs make a relay stop for memory](1332-slow-hosts-fill-their-relays-memory.md)
 - 1341: [A stalled group stopped its leader's other groups](1341-stalled-group-stops-its-leaders-other-groups.md)
 - 1344: [A stalled group logged its rows twice](1344-stalled-group-logs-its-rows-twice.md)
 - 1345: [`Submit` stayed blocked with nothing waiting](1345-submit-stays-blocked-with-nothing-waiting.md)

@@ -23,6 +23,8 @@
 //
 // No relay waits for another, and nothing depends on which of them imports, on how many there are, or on their agreeing.
 //
+// A position whose blocks have been freed still says in which [Epoch] its holder began to lack changes.
+//
 // # Names
 //
 // No two sets of rows may ever have the same name, even if a machine is rolled back with its memory and logs other blocks the

@@ -29,6 +29,10 @@ type Log[B any] struct {
 	// held is the latest position of each branch that the copy holds, and trails has the earlier ones too.
 	held   Held
 	trails trails
+
+	// past is the copy's own positions of the last few epochs, in order; see past.go.
+	epoch Epoch
+	past  []pastPositions
 }
 
 // Size measures some entries.
@@ -55,6 +59,8 @@ type Entry[B any] struct {
 	Floor frontier.Floor
 	// Logged is when it arrived.
 	Logged time.Duration
+	// Epoch is the log's at that time.
+	Epoch Epoch
 	// Names is the positions that the block led to, in this log and in those that it came through.
 	// A copy that holds any of them has no need of it.
 	Names Held
@@ -100,6 +106,7 @@ func (l *Log[B]) step(change Digest) Position {
 	next.Branch = l.branch
 	l.last, l.sum = HeldOf(next), next.Sum
 	l.Hold(l.last)
+	l.remember(next)
 	return next
 }
 
@@ -129,13 +136,10 @@ func (l *Log[B]) Hold(theirs Held) {
 	}
 }
 
-// Disown forgets the positions of other relays, so that the copy's next session compares.
-func (l *Log[B]) Disown() { l.held = l.last }
-
 // Append adds a block that the copy has just applied. The caller sets the entry's Block, Digest, Floor and Logged, and the Names with which it came.
 // An entry of no rows leaves the position as it is, and has no names.
 func (l *Log[B]) Append(entry Entry[B], size Size) {
-	entry.resumesFrom, entry.earlier = l.last, l.appended
+	entry.resumesFrom, entry.earlier, entry.Epoch = l.last, l.appended, l.epoch
 	var names builder
 	if size.Rows > 0 && l.branch != 0 {
 		names.add(l.step(entry.Digest))
@@ -163,7 +167,7 @@ func (l *Log[B]) Gap(gained Digest) {
 // Lose notes that the copy has lost rows, and so holds no position that it did. It has none of its own until Branch. There may be no cursors.
 func (l *Log[B]) Lose() {
 	l.TrimTo(l.End())
-	l.branch, l.last, l.held, l.trails = 0, nil, nil, nil
+	l.branch, l.last, l.held, l.trails, l.past = 0, nil, nil, nil, nil
 }
 
 // First is the number of the oldest entry, and End the number that the next will have.

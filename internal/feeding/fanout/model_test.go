@@ -294,7 +294,6 @@ func (r *region) deliver(s *session, decodable bool) {
 		r.say("%s -> %s: %s, which it has had", s.from.name, n.name, m.rows)
 	case !decodable:
 		s.failed = true
-		n.log.Disown()
 	default:
 		n.log.Hold(m.label.Held)
 		r.merge(n, block{m.rows, r.session(n, s.from)}, true, m.label.Names)

@@ -66,8 +66,8 @@ func (r *Receiver) apply(context Context, table *rowset.Table, arrived arrivedRo
 	}
 	slots, changed := r.finder.slotsOf(table, rows), p.Changed
 	var recoded []coding.Change
-	if block != nil {
-		recoded = p.setBasesAside(context.Now, table, rows, slots, context.Back)
+	if arrival.block != nil {
+		recoded = p.recodeTails(table, rows, slots, context.Back)
 	}
 	// Decoding has just read the rows that were bases. If all were, and no feed keeps state by row, nothing is left to fetch.
 	cached := len(r.finder.bases) == len(rows) && p.onlyLogs(&arrival)

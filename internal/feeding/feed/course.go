@@ -7,7 +7,7 @@ type Beginning uint8
 const (
 	// Compared is a session that has both ends read every row (compare.go).
 	Compared Beginning = iota
-	// Filled is one that streams the rows of a receiver that has just started, or has long been away (fill.go).
+	// Filled is one that streams the rows of a receiver that has just started, or has long been away (fill.go, round.go).
 	Filled
 	// Rejoined is one that goes on from the receiver's position in the log (rejoin.go).
 	Rejoined
@@ -25,7 +25,7 @@ func (s *Sender) Beginning() Beginning {
 	switch {
 	case s.rejoined:
 		return Rejoined
-	case s.opening.fill != nil:
+	case s.positioned || s.opening.fill != nil:
 		return Filled
 	}
 	return Compared
@@ -37,11 +37,12 @@ type Setback string
 const (
 	blockFailed    Setback = "the receiver could not decode a block"
 	logFull        Setback = "the log was full"
-	basesFull      Setback = "its bases had no room"
+	rowsInNoBlock  Setback = "rows came that were in no block"
+	keysDamaged    Setback = "a bit had flipped in the log"
 	outrunByLog    Setback = "blocks came faster than it took them"
 	rowsAreShorter Setback = "it lagged, and its rows were shorter than their blocks"
-	tailTooLong    Setback = "its fill's tail outgrew the fill"
-	intakeBehind   Setback = "the sender's own intake was behind"
+	tailTooLong    Setback = "its tail outgrew its catch-up"
+	roundIsLess    Setback = "it lagged, and its blocks changed the same rows again and again"
 )
 
 // Setbacks returns how often the session has stopped forwarding, and why it last did.

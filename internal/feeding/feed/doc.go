@@ -32,9 +32,9 @@
 // Any call may come upon a row that memory has damaged. If Rows.Damaged is true afterwards, the
 // messages that the call returned must not be sent, and every session must end.
 //
-// Inside a site, a receiver that has caught up is sent the coded blocks that its sender receives,
-// and its Feed records nothing (forward.go). One that is behind is sent them too, after the bases that it lacks (bases.go).
-// One that comes back with a position in its sender's log goes on from there, and compares only dense layers (rejoin.go).
+// Inside a site, a relay's Feeds record no rows. A receiver that has caught up is sent the coded blocks that
+// the relay receives (forward.go), and one that has left the log is sent the rows that have changed since (round.go).
+// One that comes back with a position that the relay knows goes on from there, and compares only dense layers (rejoin.go).
 //
 // An origin codes a block once for all the regions that have caught up, and their Feeds record nothing either (shared.go).
 //

@@ -210,6 +210,7 @@ func TestAuditsReadNoFasterThanTheirNodeMay(t *testing.T) {
 	r.relay.account.memory.partitions.Store(auditedRowsPerSecond / (deltaRows / 5)) // so this one should take 5 s
 	host.sender.Audit()
 	for ; host.sender.Auditing() && r.now < time.Minute; r.now += streamTick {
+		r.relay.StepJointAudit(r.now)
 		host.inFlight = host.sender.Next(r.now, Pace{Bytes: 6 << 10, BytesPerSecond: 1e9, Serving: true}, new(Scratch), nil)
 		host.deliver()
 	}

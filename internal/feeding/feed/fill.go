@@ -2,6 +2,7 @@ package feed
 
 import (
 	"errors"
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -12,6 +13,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
+	"github.com/larkfeed/freshet/internal/storage/store"
 )
 
 // A receiver that has just started may lack every row. A comparison would find that out, but it would list each range, and give
@@ -41,8 +43,6 @@ type fill struct {
 	above  row.Version
 	// changedAbove is the sender's frontier when the session began. No older row can have changed since.
 	changedAbove frontier.Floor
-	// lead is how many more bytes the fill has sent than its tail has.
-	lead int
 }
 
 // image is a table's keys from next on. Nothing else would find a row that it skipped, so next is kept twice.
@@ -50,6 +50,11 @@ type image struct {
 	table          *rowset.Table
 	next, nextCopy row.Key
 }
+
+func (i *image) first() row.Key { return min(i.next, i.nextCopy) }
+
+// has reports whether a key is surely among those. The image may be nil.
+func (i *image) has(key row.Key) bool { return i != nil && key >= max(i.next, i.nextCopy) }
 
 // imageBasis is what a receiver's word on its empty keys rests on: that no row has come since it subscribed.
 type imageBasis struct{ changed int64 }
@@ -104,7 +109,7 @@ func (r *Receiver) checkImageBasis() error {
 }
 
 // AddFill precedes Open. It gives a fill to a receiver that has not asked for one, if the highest version that it knows of
-// shows it to have been away for long. A comparison would put each row that it lacks in a backlog.
+// shows it to have been away for long. A comparison would list nearly every range.
 func (p *Partition) AddFill(request *wire.Subscribe, highest row.Version) {
 	// One that is starting has asked one sender for its fill, and would get the rows twice.
 	if request.Fill == nil && request.TakesForwarded && !request.TakesUnverified && p.hasMuchAbove(highest) {
@@ -112,14 +117,14 @@ func (p *Partition) AddFill(request *wire.Subscribe, highest row.Version) {
 	}
 }
 
-// hasMuchAbove reports whether the changes above a version are more than the log has, or would make a long backlog.
+// hasMuchAbove reports whether the changes above a version are more than the log has, or too many to be found one by one.
 func (p *Partition) hasMuchAbove(version row.Version) bool {
 	log := &p.log
 	for number := log.End() - 1; number >= log.First(); number-- {
 		if block := &log.At(number).Block; block.question == nil && block.ceiling[0] <= version {
 			return false
 		}
-		if log.SizeFrom(number).Memory > p.longBacklog() {
+		if log.SizeFrom(number).Memory > p.tailLimit()/4 {
 			return true
 		}
 	}
@@ -176,11 +181,8 @@ func (c *comparison) planImages(request *wire.Subscribe) {
 // hasImages reports whether some image is still to be sent. Those go first, so that each session gains on the last.
 func (c *comparison) hasImages() bool { return c.fill != nil && len(c.fill.images) > 0 }
 
-// filling reports whether a fill has rows left to look at. The backlog waits meanwhile, since the fill will come to some of its rows.
+// filling reports whether a fill has rows left to look at.
 func (c *comparison) filling() bool { return c.fill != nil && len(c.todo) > 0 }
-
-// Filling reports whether the session is in its fill.
-func (s *Sender) Filling() bool { return s.opening.filling() }
 
 // needsFill reports whether the comparison is ready for its next range, but for the fill.
 func (c *comparison) needsFill() bool {
@@ -192,7 +194,7 @@ func (s *Sender) appendImage(now time.Duration, pace Pace, scratch *Scratch, out
 	images := &s.opening.fill.images
 	current := &(*images)[len(*images)-1]
 	table, most := current.table, mostFillRows(current.table, pace)
-	next, more := s.gather(now, table, min(current.next, current.nextCopy), math.MaxUint64, 0, scratch,
+	next, more := s.gather(now, table, table.Scan(current.first(), math.MaxUint64), store.EveryStamp, 0, scratch,
 		func(_ row.Key, scanned int) bool { return scanned == most })
 	current.next, current.nextCopy = next, next
 	if !more {
@@ -205,7 +207,7 @@ func (s *Sender) appendImage(now time.Duration, pace Pace, scratch *Scratch, out
 func (s *Sender) appendFill(now time.Duration, pace Pace, scratch *Scratch, out []*wire.Message) []*wire.Message {
 	fill, whole := s.opening.fill, &s.opening.todo[len(s.opening.todo)-1]
 	most := mostFillRows(whole.table, pace)
-	next, more := s.gather(now, whole.table, whole.nextFilled, whole.lastFilled, fill.above, scratch, func(key row.Key, scanned int) bool {
+	next, more := s.gather(now, whole.table, whole.table.Scan(whole.nextFilled, whole.lastFilled), store.EveryStamp, fill.above, scratch, func(key row.Key, scanned int) bool {
 		return len(scratch.changes) == most || scanned >= fillScanRows && key.Range(whole.bits).Prefix > whole.next
 	})
 	whole.nextFilled, whole.unfilled = next, 0
@@ -213,6 +215,7 @@ func (s *Sender) appendFill(now time.Duration, pace Pace, scratch *Scratch, out 
 		whole.unfilled = whole.end - next.Range(whole.bits).Prefix
 	}
 	if len(scratch.changes) == 0 {
+		s.tail.gain(pace.Bytes) // it has had its turn all the same
 		return out
 	}
 	return s.appendGathered(whole.table, scratch, out)
@@ -223,28 +226,28 @@ func mostFillRows(table *rowset.Table, pace Pace) int {
 	return min(most, coding.MaxRows(table.ID()))
 }
 
-// gather puts in scratch the rows from first to last that are above a version, and believes that the receiver has them.
+// gather puts in scratch the rows in some slots that are above a version, and have one of some stamps.
 // It stops short of the first row for which enough is true, and then returns that row's key.
 // It checks the rows that it passes over, and leaves the others to appendGathered.
-func (s *Sender) gather(now time.Duration, table *rowset.Table, first, last row.Key, above row.Version, scratch *Scratch,
+func (s *Sender) gather(now time.Duration, table *rowset.Table, slots iter.Seq[store.Slot], wanted store.Stamps, above row.Version, scratch *Scratch,
 	enough func(key row.Key, scanned int) bool,
 ) (next row.Key, more bool) {
 	f, rows := s.feed, s.feed.partition.Rows
 	scratch.changes, scratch.slots = scratch.changes[:0], scratch.slots[:0]
 	scanned := 0
-	for slot := range table.Scan(first, last) {
+	for slot := range slots {
 		r := table.Row(slot)
 		if enough(r.Key, scanned) {
 			return rows.Read(table, slot).Key, true
 		}
-		scanned++
+		scanned, s.worked = scanned+1, s.worked+1
 		// A tombstone below the horizon says no more than absence does; see reconcile.
-		if r.Version <= above || r.Deleted() && r.Version <= rows.Horizon {
+		if r.Version <= above || r.Deleted() && r.Version <= rows.Horizon || wanted != store.EveryStamp && !table.Stamped(slot, wanted) {
 			rows.Read(table, slot)
 			continue
 		}
 		scratch.changes, scratch.slots = append(scratch.changes, coding.Change{Row: r}), append(scratch.slots, slot)
-		if r.Version > s.opening.fill.changedAbove.Version() && f.backlog.Len() > 0 {
+		if !s.followsLog() && r.Version > s.opening.fill.changedAbove.Version() && f.backlog.Len() > 0 {
 			f.delivered(now, refOf(table, slot), scope{}.holding(r))
 		}
 	}
@@ -254,7 +257,7 @@ func (s *Sender) gather(now time.Duration, table *rowset.Table, first, last row.
 func (s *Sender) appendGathered(table *rowset.Table, scratch *Scratch, out []*wire.Message) []*wire.Message {
 	block := s.encodeGathered(table, scratch)
 	block.TableRows = uint32(table.Len())
-	s.opening.fill.lead += len(block.Block)
+	s.tail.gain(len(block.Block))
 	return append(out, &wire.Message{Body: &wire.Message_Rows{Rows: block}})
 }
 

@@ -25,8 +25,10 @@ type hop struct {
 	inFlight []*wire.Message
 	// raw and forwarded count the bytes of blocks that were sent in each way.
 	raw, forwarded int
-	// favoured and strained are for each turn's Pace.
-	favoured, strained bool
+	// These are for each turn's Pace.
+	narrow, fast, strained, yields bool
+	// check, if set, replaces checkFrontier.
+	check func()
 }
 
 // region is an origin's copy, and a relay that imports from it.
@@ -55,6 +57,7 @@ func (r *region) connect(feed *Feed, to *Partition, edit func(*wire.Subscribe)) 
 
 // local begins a session inside the region.
 func (r *region) local(from, to *Partition) *hop {
+	from.KeepLog()
 	return r.connect(from.NewFeed(Options{Policy: priority.OldestFirst, Eager: true}), to, func(*wire.Subscribe) {})
 }
 
@@ -79,7 +82,7 @@ func (r *region) publish() {
 
 // send takes one turn, and answers a ping.
 func (h *hop) send() {
-	pace := Pace{Bytes: 6 << 10, BytesPerSecond: math.Inf(1), Favoured: h.favoured, Strained: h.strained}
+	pace := Pace{Bytes: 6 << 10, BytesPerSecond: math.Inf(1), Narrow: h.narrow, Fast: h.fast, Strained: h.strained, Yields: h.yields}
 	h.inFlight = h.sender.Next(*h.now, pace, new(Scratch), h.inFlight)
 	if h.sender.HasLayer() {
 		h.inFlight = append(h.inFlight, h.sender.NextPiece(*h.now, pace))
@@ -120,6 +123,10 @@ func (h *hop) deliver() {
 
 // checkFrontier relies on every version having changed every row.
 func (h *hop) checkFrontier() {
+	if h.check != nil {
+		h.check()
+		return
+	}
 	rows := h.to.Rows
 	for id := uint64(0); id < deltaRows && rows.Frontier > 0; id += 7 {
 		if held := rows.Get(rows.Table(deltaTable), deltaTable.Key(id)); held.Version < rows.Frontier {
@@ -188,8 +195,8 @@ func TestReceiversThatHaveCaughtUpGetTheBytesThatCrossed(t *testing.T) {
 			t.Errorf("%d bytes crossed, and %d were forwarded", r.imported.raw, h.forwarded)
 		}
 	}
-	if r.relay.log.bytes() != 0 {
-		t.Errorf("the log keeps %d bytes that every receiver has acknowledged", r.relay.log.bytes())
+	if r.relay.log.needed() != r.relay.log.End() {
+		t.Error("the log is needed, though every receiver has acknowledged all of it")
 	}
 }
 
@@ -203,8 +210,8 @@ func TestABlockIsNotSentBackToItsSender(t *testing.T) {
 	r.publish()
 	there.drain()
 	host.expectOnlyForwarded()
-	if there.to.log.bytes() != 0 {
-		t.Errorf("the log keeps %d bytes for the relay that sent them", there.to.log.bytes())
+	if there.to.log.needed() != there.to.log.End() {
+		t.Error("the log is needed for the relay that sent its blocks")
 	}
 	if back.drain(); back.raw+back.forwarded > 0 {
 		t.Errorf("%d bytes went back", back.raw+back.forwarded)
@@ -229,12 +236,13 @@ func TestAReceiverThatFallsOffTheLogLosesNothingAndHoldsNobodyUp(t *testing.T) {
 		fast, stalled := r.newHost(), r.newHost()
 		for range 8 {
 			r.publish()
-			if fast.expectOnlyForwarded(); r.relay.log.bytes() > r.relay.tailLimit() {
+			fast.expectOnlyForwarded()
+			if _, limit := r.relay.logLimits(); r.relay.log.bytes() > limit {
 				t.Fatalf("the log has %d bytes", r.relay.log.bytes())
 			}
 		}
 		if stalled.sender.Forwarding() || stalled.sender.Comparing() {
-			t.Fatal("it should be catching up from its backlog")
+			t.Fatal("it should be waiting for a round")
 		}
 		stalled.settle()
 		r.publish()
@@ -265,7 +273,7 @@ func TestABitThatFlipsInTheLogDoesNotArrive(t *testing.T) {
 	r := newRegion(t)
 	host := r.newHost()
 	r.publish()
-	r.relay.log.At(r.relay.log.First() + 1).Block.rows.Block[100] ^= 1
+	r.relay.log.At(host.sender.cursor.Next + 1).Block.rows.Block[100] ^= 1
 	if host.drain(); host.raw == 0 {
 		t.Error("nothing was sent again")
 	}
@@ -304,8 +312,12 @@ func TestBlocksAreForwardedWhileASessionComparesOrAudits(t *testing.T) {
 	}
 	host.expectOnlyForwarded()
 	host.sender.Audit()
+	r.relay.StepJointAudit(r.now)
 	host.turn()
 	r.publish()
+	for r.relay.StepJointAudit(r.now) {
+		r.now += auditBurst
+	}
 	host.expectOnlyForwarded()
 }
 

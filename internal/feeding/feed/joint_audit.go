@@ -37,7 +37,7 @@ const mostJointRows = 4 << 10
 // awaitsJointAudit reports whether the session's next audit is to be a joint one.
 func (s *Sender) awaitsJointAudit() bool {
 	a := &s.audit
-	return a.wanted && a.running == nil && !a.verifyWanted && s.feed.partition.log.keeps && !s.Comparing() && s.lacksOnlyBlocks()
+	return a.wanted && a.running == nil && !a.verifyWanted && !s.Comparing() && s.lacksOnlyBlocks()
 }
 
 // StepJointAudit begins one, or logs the questions that are due. Call it at every tick. It reports whether there may be any to send.
@@ -65,7 +65,7 @@ func (p *Partition) StepJointAudit(now time.Duration) bool {
 		joint.reading = nil
 		p.logQuestion(now, nil)
 	}
-	p.limitLog(now)
+	p.limitLog()
 	return true
 }
 

@@ -100,7 +100,7 @@ func TestASessionThatLeavesAJointAuditFinishesItAlone(t *testing.T) {
 	r.audit([]*hop{r.host, r.there}, func(step int) {
 		if step == 0 {
 			r.relay.StepJointAudit(r.now)
-			r.host.sender.stopForwarding(r.now, blockFailed)
+			r.host.sender.resendRaw(r.now)
 		}
 	})
 }

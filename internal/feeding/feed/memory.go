@@ -109,7 +109,7 @@ func (p *Partition) Settle(overdue row.Version) {
 	if others > 0 {
 		others += p.planner.MeterBytes() // which serves only to order the backlogs
 	}
-	others += p.log.bytes() + p.shared.Shrink() + p.borrowed
+	others += p.log.bytes() + p.log.recodedBytes + p.log.PastBytes() + p.shared.Shrink() + p.borrowed
 	for _, f := range p.feeds {
 		others += f.order.queue.Trim() + int64(len(f.ahead))*goMapBytes
 		f.chargedEntries = f.entries()

@@ -1,22 +1,21 @@
 package feed
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// Blocks go ahead of all else. So on a connection that cannot even carry the blocks, a comparison or a long backlog would hardly move, and the
-// receiver's frontier would stand still with it. Raw rows merge while they wait, so a pass of them ends however fast they change.
+// Blocks go ahead of all else. So on a connection that cannot even carry the blocks, a comparison would hardly move, and the
+// receiver's frontier would stand still with it. Rows merge while they wait for a round, so that ends however fast they change.
 
-// stopOutrun follows each logged block. A session in either state that has also fallen far behind the log stops forwarding,
-// and sends every row that it then lacks raw, before it tries again. So does any session that still needs a block when that gets too old.
+// stopOutrun follows each logged block. A session leaves the log if it still needs a block that has got too old.
+// It does so much sooner if its comparison is held up, or if its tail is waiting for a turn.
 func (p *Partition) stopOutrun(now time.Duration) {
 	log, limit := &p.log, p.tailLimit()
-	for i := len(log.readers) - 1; i >= 0; i-- {
-		s := log.readers[i]
-		waits := s.hasLongBacklog() || s.Comparing() && !s.rejoined && !s.sendsTail()
+	for _, s := range slices.Backward(log.readers) {
+		waits := s.Waits() || s.Forwarding() && (s.comparesRows() || s.feed.hasPendingRows())
 		if oldest := s.cursor.Unacknowledged; waits && log.SizeFrom(oldest).Memory > limit || p.isTooOld(now, oldest) {
-			if !s.sendsTail() { // a tail is raw rows already, and says nothing of the room for blocks
-				s.rawUntil = p.Rows.Frontier
-			}
-			s.stopForwarding(now, outrunByLog)
+			s.leaveLog(outrunByLog)
 		}
 	}
 }
@@ -24,17 +23,25 @@ func (p *Partition) stopOutrun(now time.Duration) {
 // lagsPerTarget is the part of a target by which a receiver must lag before raw rows are weighed against its blocks.
 const lagsPerTarget = 16
 
-// mergeIfShorter follows each receipt. A session that is losing ground begins such a pass as soon as that is shorter than the blocks that it lacks,
-// which it is if they change the same rows again and again. If it waited for a block to get too old, the pass might no longer fit in the bound.
-// A pass costs the sender more CPU than the blocks do, so it is no remedy if that is what is short.
+// mergeIfShorter follows each receipt, and has a session that lags go over to a round if its blocks change the same rows again and again.
+// A round costs the sender more CPU than the blocks do, so it is no remedy if that is what is short.
 func (s *Sender) mergeIfShorter(now time.Duration) {
-	p := s.feed.partition
-	if s.forwarding != forwarding || !s.losesGround(now) || s.strained {
+	if !s.readsLog() || s.pace.Strained {
 		return
 	}
-	if raw, blocks := p.sampleLog(s.cursor.Unacknowledged); raw < blocks {
-		s.rawUntil = p.Rows.Frontier
-		s.stopForwarding(now, rowsAreShorter)
+	p, first := s.feed.partition, s.cursor.Unacknowledged
+	// If it waited for a block to get too old, the round might no longer fit in the bound.
+	if s.losesGround(now) {
+		if sample := p.sampleLog(first); sample.rawBytes < sample.blockBytes {
+			s.leaveLog(rowsAreShorter)
+			return
+		}
+	}
+	// Where bytes are no trouble, a row costs both ends of a round about twice what it costs the receiver of a block.
+	if s.pace.Fast && s.Forwarding() && p.log.SizeFrom(first).Memory > 2*p.tailLimit() {
+		if sample := p.sampleLog(first); 2*sample.rows < sample.changes {
+			s.leaveLog(roundIsLess)
+		}
 	}
 }
 
@@ -57,8 +64,11 @@ func (s *Sender) losesGround(now time.Duration) bool {
 	return before.by != 0 && at.lagged.by > before.by
 }
 
-// sampleLog compares the bytes of the rows that the log changes from an entry on, each sent once, with those of its blocks.
-func (p *Partition) sampleLog(first uint64) (raw, blocks int) {
+// logSample sets the rows that some blocks change, each counted once, against all their changes.
+type logSample struct{ rows, rawBytes, changes, blockBytes int }
+
+// sampleLog samples the log from an entry on.
+func (p *Partition) sampleLog(first uint64) (sample logSample) {
 	const samples = 64
 	entries := p.log.End() - first
 	for i := range uint64(samples) {
@@ -66,20 +76,13 @@ func (p *Partition) sampleLog(first uint64) (raw, blocks int) {
 		if len(block.keys) == 0 {
 			continue
 		}
-		blocks += len(InOneForm(block.rows, false).Block)
+		sample.changes += len(block.keys)
+		sample.blockBytes += len(InOneForm(block.rows, false).Block)
 		slot, present := block.table.Find(block.keys[int(i)*len(block.keys)/samples])
 		if present && block.table.Row(slot).Version <= block.ceiling[0] { // this is the row's last change
-			raw += len(block.keys) * (keyAndVersionBytes + block.table.ID().Width())
+			sample.rows += len(block.keys)
+			sample.rawBytes += len(block.keys) * (keyAndVersionBytes + block.table.ID().Width())
 		}
 	}
-	return raw, blocks
+	return sample
 }
-
-// Outrun reports whether the session is in such a pass.
-func (s *Sender) Outrun() bool {
-	return s.rawUntil > 0 && (s.Comparing() || s.feed.Frontier() < s.rawUntil)
-}
-
-func (s *Sender) hasLongBacklog() bool { return s.feed.pendingBytes() > s.feed.partition.longBacklog() }
-
-func (p *Partition) longBacklog() int64 { return p.tailLimit() / 4 }

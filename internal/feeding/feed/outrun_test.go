@@ -17,11 +17,11 @@ func (r *pairedRegion) lagBy(changes int, while time.Duration) {
 }
 
 func TestAHostThatLagsByMoreBlocksThanItsRowsTakeIsSentTheRows(t *testing.T) {
-	for _, changes := range []int{3, 60} { // the second is recorded in steps
+	for _, changes := range []int{3, 60} {
 		r := newPairedRegion(t)
 		r.lagBy(changes, r.relay.planner.Target()/8)
-		if inSteps := r.host.sender.unrecorded.any(); inSteps != (changes == 60) || r.host.sender.Idle() {
-			t.Fatalf("after %d changes, the log is recorded in steps: %v", changes, inSteps)
+		if r.host.sender.readsLog() || r.host.sender.Idle() {
+			t.Fatalf("after %d changes, the session is still in the log", changes)
 		}
 		r.host.drain()
 		if sent, once := r.host.raw+r.host.forwarded, deltaRows*(deltaTable.Width()+keyAndVersionBytes); sent > once*11/10 {
@@ -77,15 +77,26 @@ func TestASessionThatGetsNoTurnsWhileTheLogFillsGoesOnWithoutAComparison(t *test
 	r.host.drain()
 }
 
-// The rows of the first blocks are in the backlog by then, and those of the last ones are not.
-func TestNoFrontierPassesBlocksThatAreStillToBeRecorded(t *testing.T) {
+func TestNoFrontierPassesBlocksThatWereLeftToARound(t *testing.T) {
 	r := newPairedRegion(t)
 	r.lagBy(60, r.relay.planner.Target()/8)
 	promised := r.host.to.Rows.Frontier
-	for ticket := range r.host.sender.feed.backlog.From(0) {
-		r.host.sender.feed.remove(ticket) // as if a comparison had found that the receiver has them
+	for range 2 { // before the round, and part way
+		if progress := r.host.sender.Progress(0, true); progress.From+progress.Advance > uint64(promised) {
+			t.Errorf("a receiver at %d is promised %d", promised, progress.From+progress.Advance)
+		}
+		r.host.turn()
 	}
-	if progress := r.host.sender.Progress(0, true); progress.From+progress.Advance > uint64(promised) {
-		t.Errorf("a receiver at %d is promised %d", promised, progress.From+progress.Advance)
+}
+
+func TestAHostWithAFastConnectionIsSentARoundIfItsBlocksRepeatThemselves(t *testing.T) {
+	r := newPairedRegion(t)
+	r.host.fast = true
+	for range 100 {
+		r.publish()
+	}
+	r.host.drain()
+	if sent, once := r.host.raw+r.host.forwarded, deltaRows*(deltaTable.Width()+keyAndVersionBytes); sent > 8*once {
+		t.Errorf("%d bytes were sent, and the rows take %d", sent, once)
 	}
 }

@@ -74,7 +74,6 @@ func (r *Receiver) applyNewBlock(context Context, forwarded *wire.Forwarded, lab
 	rows, err := r.decode(context, table, forwarded.Rows)
 	if err != nil {
 		r.receipts.failed, r.receipts.due = true, true
-		r.partition.log.Disown()
 		return nil
 	}
 	r.hold(label.Held)

@@ -20,8 +20,9 @@ func TestASenderAsksForEnoughReceiptsToKeepItsLogShortAndNoMore(t *testing.T) {
 				receipts++
 			}
 		}
-		if host.deliver(); host.raw > 0 || r.relay.log.bytes() > tail/2 {
-			t.Fatalf("%d bytes went raw, and the log has %d of its %d", host.raw, r.relay.log.bytes(), tail)
+		host.deliver()
+		if needed := r.relay.log.SizeFrom(r.relay.log.needed()).Memory; host.raw > 0 || needed > tail/2 {
+			t.Fatalf("%d bytes went raw, and the log must keep %d of %d", host.raw, needed, tail)
 		}
 	}
 	if most := int(int64(host.forwarded) * receiptsPerTail / tail); receipts > most {

@@ -1,95 +1,101 @@
 package feed
 
 import (
-	"time"
-
 	"github.com/larkfeed/freshet/internal/feeding/coding"
-	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 	"github.com/larkfeed/freshet/internal/storage/store"
 )
 
-// The bases of a long backlog (bases.go) come as fast as raw rows change, which may be several times what the
-// connection carries. The session would fall off the log, and lack again all that it had gained.
+// A tail's raw rows may be several times as long as their blocks, and a narrow connection may have room only for those.
+// So for such a connection each block is coded again as it arrives, without the keys that the session has yet to reach.
+// That takes no more room than the original, so a receiver catches up if its connection has any more room than the blocks take.
 //
-// So while a session's bases are late, it is given no more. Each block is coded again for it, without the rows
-// that are pending, and those stay in the backlog with their floors. Such a block takes no more room than the
-// original. So the session keeps its place in the log, and its backlog shrinks by whatever room is left.
+// Invariant: the blocks that have been coded again are the first of those that the session has yet to send.
+// A raw row has its newest value, which would be no base for one that came after it.
 
-const (
-	// basesLateAfter is far longer than bases wait on a connection that has room for them.
-	basesLateAfter = 250 * time.Millisecond
-	// mostRecodings is for how many sessions one block is coded again. Each holds up the copy for about as long as decoding it did.
-	mostRecodings = 4
-	// mostRecodedRate is the rows a second up to which a node may code all of a receiver's blocks again. That is an eighth of a core.
-	// Above it, only the session that its connection favours forwards beside a long backlog.
-	mostRecodedRate = 100_000
-)
+// mostRecodings is for how many sessions one block is coded again. Each holds up the copy for about as long as decoding it did.
+const mostRecodings = 2
 
-// needsRecoding reports whether the connection has failed to keep up with what was set aside for this session, for lack of room.
-// If the sender is short of CPU, that is the likelier cause, and coding blocks again would make it worse.
-func (s *Sender) needsRecoding(now time.Duration) bool {
-	return !s.strained && len(s.bases) > 0 && now-s.bases[0].setAsideAt >= basesLateAfter
+// recodedBlock stands in for an entry of the log. Its rows are nil if none is left.
+type recodedBlock struct {
+	number uint64
+	rows   *wire.Rows
 }
 
-// canRecodeForAnother reports whether one more session with a backlog could have its blocks coded again, beside those of every other partition.
-func (p *Partition) canRecodeForAnother(now time.Duration) bool {
-	log, behind := &p.log, 0
-	for _, reader := range log.readers {
-		if reader.feed.hasPendingRows() {
-			behind++
+// recodeTails precedes the merging of a block's rows, whose likely slots are given. from is the feed, if any, whose receiver sent it.
+// It returns the rows that it has coded again, which must be held to their checksums once they are merged.
+func (p *Partition) recodeTails(table *rowset.Table, rows []row.Row, slots []store.Slot, from *Feed) (recoded []coding.Change) {
+	recodings := 0
+	for _, reader := range p.log.readers {
+		if recodings < mostRecodings && reader.feed != from && reader.needsRecoding() {
+			recoded = append(recoded, reader.recode(table, rows, slots)...)
+			recodings++
 		}
 	}
-	if log.First() == log.End() {
-		return behind < mostRecodings
-	}
-	span := max(now-log.At(log.First()).Logged, time.Second)
-	rate := float64(log.SizeFrom(log.First()).Rows) / span.Seconds() * float64(p.account.Partitions())
-	return behind < mostRecodings && rate <= mostRecodedRate
+	return recoded
 }
 
-// recode sets aside a block of those arriving rows that are not pending, to be sent in place of the one that brought them.
-// It returns those rows. It does nothing if none is pending.
-func (s *Sender) recode(now time.Duration, table *rowset.Table, rows []row.Row, slots []store.Slot) []coding.Change {
-	f, p := s.feed, s.feed.partition
-	changes, leftOut := make([]coding.Change, 0, len(rows)), 0
+// needsRecoding reports whether the next block should be. That spends CPU to save bytes, so it is not done while the sender is short of CPU.
+func (s *Sender) needsRecoding() bool {
+	wanted := s.forwarding == tailing && s.pace.Narrow && !s.pace.Strained && !s.pace.Yields
+	return wanted && !s.cursor.failed && s.cursor.Next+uint64(len(s.tail.recoded)) == s.feed.partition.log.End()
+}
+
+// recode sets aside a block of those arriving rows whose keys the session has passed, and returns those rows.
+func (s *Sender) recode(table *rowset.Table, rows []row.Row, slots []store.Slot) []coding.Change {
+	p, unfilled := s.feed.partition, s.unfilledKeysOf(table)
+	changes, isLogged := make([]coding.Change, 0, len(rows)), false
 	for i, arriving := range rows {
 		var held row.Row
-		var pending bool
 		if slot, present := findRow(table, slots[i], arriving.Key); present {
 			held = p.Rows.Read(table, slot)
-			_, pending = f.backlog.Get(refOf(table, slot))
 		}
-		switch {
-		case p.covers(table, arriving.Version) || arriving.Version <= held.Version: // the copy will ignore it
-		case pending:
-			leftOut++
-		case held.Deleted():
-			changes = append(changes, coding.Change{Row: arriving})
-		default:
+		if p.covers(table, arriving.Version) || arriving.Version <= held.Version {
+			continue // the copy will ignore it
+		}
+		if isLogged = true; !unfilled.has(arriving.Key) {
 			changes = append(changes, coding.Change{Row: arriving, Base: held.Value})
 		}
 	}
-	if leftOut == 0 || p.Rows.Damaged() {
+	if !isLogged || p.Rows.Damaged() {
 		return nil
 	}
-	f.shortenKeys(table, changes)
-	s.setAside(blockBases{
-		block: p.log.End(), table: table, setAsideAt: now, floor: frontier.NewFloor(p.Rows.Frontier),
-		rows: p.log.encodeChanges(table.ID(), changes), replacesBlock: true,
-	})
+	block := recodedBlock{number: p.log.End()}
+	if len(changes) > 0 {
+		s.feed.shortenKeys(table, changes)
+		block.rows = p.log.encodeChanges(table.ID(), changes)
+	}
+	s.tail.recoded = append(s.tail.recoded, block)
+	p.log.recodedBytes += int64(len(block.rows.GetBlock()))
 	return changes
 }
 
-// dropSparedRecoding drops the next of what was set aside, and says so, if that replaces a block that the receiver was spared.
-func (s *Sender) dropSparedRecoding() bool {
-	spared := len(s.bases) > 0 && s.bases[0].replacesBlock && s.bases[0].block < s.cursor.Next
-	if spared {
-		s.takeSetAside()
+// appendRecoded takes the first block that was set aside. It has no names, since it is only a part of the block that has them.
+func (s *Sender) appendRecoded(out []*wire.Message) (_ []*wire.Message, bytes int) {
+	at, block := &s.cursor, s.tail.recoded[0]
+	s.tail.recoded[0], s.tail.recoded = recodedBlock{}, s.tail.recoded[1:]
+	bytes = len(block.rows.GetBlock())
+	s.feed.partition.log.recodedBytes -= int64(bytes)
+	switch {
+	case block.number != at.Next: // the receiver has been spared it
+	case block.rows == nil:
+		at.Pass()
+	default:
+		forwarded := &wire.Forwarded{Rows: block.rows, Run: at.Began, Offset: at.Next - at.Began, WantsReceipt: true}
+		out = append(out, &wire.Message{Body: &wire.Message_Forwarded{Forwarded: forwarded}})
+		at.Next++
+		at.awaited = at.Next
 	}
-	return spared
+	return out, bytes
+}
+
+func (s *Sender) dropRecoded() {
+	for _, block := range s.tail.recoded {
+		s.feed.partition.log.recodedBytes -= int64(len(block.rows.GetBlock()))
+	}
+	s.tail.recoded = nil
 }
 
 // encodeChanges returns a new block that is as short as the coder can make it.

@@ -15,12 +15,12 @@ import (
 //   - Every change of a row is in the log, or is noted as a gap. Like the redo log, it is held to Partition.Changed,
 //     so a change that was made in a way that nobody thought of costs a comparison, and cannot leave a hole.
 //   - Dense layers are compared as in any session, and deletes below the sender's horizon rule out rejoining.
-//   - A receiver that cannot decode a block gives up its positions, so it does not come back to the same block.
+//   - A position whose blocks are gone still says since when its holder lacks changes, so that session begins with a round.
 
-// BranchLog makes the partition a relay's, whose log others can rejoin, and begins a new branch of it.
+// BranchLog begins a new branch of a relay's log, so that others can rejoin that.
 // Call it before each subscription, with a seed that is never used again.
 func (p *Partition) BranchLog(seed uint64) {
-	p.log.keeps = true
+	p.KeepLog()
 	p.log.Branch(seed)
 }
 
@@ -40,32 +40,35 @@ func (p *Partition) noteGap() {
 	}
 }
 
-// Rejoined reports whether the session began at a position, and so has compared only dense layers.
+// Rejoined reports whether the session began at a position in the log, and so has compared only dense layers.
 func (s *Sender) Rejoined() bool { return s.rejoined }
 
-// rejoin has a new session forward from the receiver's position, if the log has all that it lacks.
+// rejoin has a new session go on from the receiver's position, if this copy remembers that.
 func (s *Sender) rejoin(now time.Duration, request *wire.Subscribe) bool {
 	p := s.feed.partition
-	if !s.feed.eager || !request.TakesForwarded {
+	if row.Version(request.Frontier) < p.Rows.Horizon {
 		return false
 	}
 	p.noteGap()
-	place, found := p.log.Resume(request.Held)
-	if !found || row.Version(request.Frontier) < p.Rows.Horizon {
+	if place, found := p.log.Resume(request.Held); found {
+		s.rejoined = true
+		s.readLogFrom(now, place)
+	} else if epoch, found := p.log.EpochOf(request.Held); found {
+		s.forwarding, s.missed = offTheLog, missed{epoch: epoch}
+	} else {
 		return false
 	}
-	s.rejoined = true
+	s.positioned = true
 	s.opening.todo = slices.DeleteFunc(s.opening.todo, func(whole stretch) bool { return !whole.table.ID().Dense() })
-	s.forwardFrom(now, place)
 	return true
 }
 
 // lacksOnlyBlocks reports whether the receiver has been sent all of this copy's rows, but for dense layers and the rest of the log.
 func (s *Sender) lacksOnlyBlocks() bool {
 	f := s.feed
-	knowsAll := (s.rejoined || !s.Comparing()) && !f.damaged() && !s.BelowHorizon()
+	knowsAll := !s.comparesRows() && !f.damaged() && !s.BelowHorizon()
 	// No feed is told of the rows that an override restamps.
-	sentAll := len(s.outbox)+len(s.bases) == 0 && !f.hasPendingRows() && f.partition.Rows.Frontier >= f.partition.restampedTo
+	sentAll := len(s.outbox) == 0 && !f.hasPendingRows() && f.partition.Rows.Frontier >= f.partition.restampedTo
 	return s.Forwarding() && knowsAll && sentAll
 }
 

@@ -155,7 +155,7 @@ func TestBlocksOfADroppedTableAreLeftOut(t *testing.T) {
 	}
 }
 
-func TestAHostComparesWhereTheLogCannotHaveAllThatItLacks(t *testing.T) {
+func TestAHostDoesNotRejoinWhereTheLogCannotHaveAllThatItLacks(t *testing.T) {
 	for name, meanwhile := range map[string]func(r *pairedRegion){
 		"a row came in no block": (*pairedRegion).refillARow,
 		"a row came in no block, and then blocks did": func(r *pairedRegion) {
@@ -193,7 +193,7 @@ func TestAHostIsGivenNoPositionWhileItLacksARowThatIsInNoBlock(t *testing.T) {
 	r.host.drain()
 }
 
-func TestAHostThatCannotDecodeALongTailComparesNextTime(t *testing.T) {
+func TestAHostThatCannotDecodeALongTailGetsPastTheBlockInEverySession(t *testing.T) {
 	r := newPairedRegion(t)
 	r.moveHost(r.relay, func() {
 		for r.relay.log.bytes() < 2*r.relay.tailLimit() {
@@ -201,14 +201,14 @@ func TestAHostThatCannotDecodeALongTailComparesNextTime(t *testing.T) {
 		}
 	})
 	r.relay.log.At(r.host.sender.cursor.Next).Block.rows.Block[100] ^= 1
-	for turns := 0; turns < 10; turns++ {
-		r.host.turn()
-	}
-	if _, why := r.host.sender.Setbacks(); why != blockFailed || r.host.receiver.State() == CaughtUp {
-		t.Fatalf("the receiver is %v, and the last setback is %q", r.host.receiver.State(), why)
-	}
-	if r.moveHost(r.relay, func() {}); r.host.sender.Rejoined() {
-		t.Fatal("it has come back to the same block")
+	for range 2 {
+		r.moveHost(r.relay, func() {})
+		for range 10 {
+			r.host.turn()
+		}
+		if _, why := r.host.sender.Setbacks(); why != blockFailed || r.host.receiver.State() == CaughtUp || r.host.sender.Comparing() {
+			t.Fatalf("the receiver is %v, and the last setback is %q", r.host.receiver.State(), why)
+		}
 	}
 	r.host.drain()
 }

@@ -3,87 +3,47 @@ package feed
 import (
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/fanout"
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
-	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
 
-// A session that stops forwarding has its feed record the rows of every block that the receiver has not acknowledged.
-// That holds the partition's lock, so a long stretch of the log is recorded in steps. The log keeps it meanwhile.
-//
-// Invariant: until the last step the session sends only Progress, and promises no more than the stretch's floor.
+// A session stops forwarding in one of two ways. Neither touches a row, so either may happen while a block is being taken in.
 
-// recordedAtOnce is how much of the log one step takes, which is a few milliseconds.
-const recordedAtOnce = leastLogBytes + maxBlockBytes
+// A session whose receiver could not decode a block waits before it sends another. The wait doubles after a run that was shorter
+// than the wait before it, and otherwise halves. So a receiver that cannot decode the blocks costs little more than raw rows do.
+const (
+	shortestBackoff = 50 * time.Millisecond
+	longestBackoff  = 5 * time.Second
+)
 
-// unrecorded is the entries from next up to end, whose rows the receiver may lack and the backlog does not name yet.
-type unrecorded struct {
-	next, end uint64
-	floor     frontier.Floor
-}
-
-func (u *unrecorded) any() bool { return u.next != u.end }
-
-// stopForwarding goes over to raw rows.
-func (s *Sender) stopForwarding(now time.Duration, why Setback) {
-	s.setbacks, s.lastSetback = s.setbacks+1, why
-	log, first := &s.feed.partition.log, s.cursor.Unacknowledged
-	s.leaveJointAudit()
-	s.returnBases(now)
+// resendRaw follows a block that the receiver could not decode. That block and those after it become a tail, unless they are many.
+func (s *Sender) resendRaw(now time.Duration) {
+	p, first := s.feed.partition, s.cursor.Unacknowledged
 	if now-s.cursor.beganAt > s.backoff {
 		s.backoff = max(s.backoff/2, shortestBackoff)
 	} else {
 		s.backoff = min(max(2*s.backoff, shortestBackoff), longestBackoff)
 	}
-	s.unrecorded = unrecorded{next: first, end: log.End(), floor: frontier.NewFloor(s.frontier())}
-	s.forwarding, s.retryAt = catchingUp, now+s.backoff
-	log.recorders = append(log.recorders, s)
-	log.readers = withoutSender(log.readers, s)
-	s.recordSome(now)
-}
-
-// recordSome takes one step.
-func (s *Sender) recordSome(now time.Duration) {
-	log, u := &s.feed.partition.log, &s.unrecorded
-	for left := int64(recordedAtOnce); u.any() && left > 0; u.next++ {
-		if u.next < log.First() || !log.At(u.next).Block.hasItsKeys() {
-			s.fallOff()
-			return
-		}
-		entry := log.At(u.next)
-		if !s.isNeedless(&entry.Block) {
-			s.feed.recordBlock(now, &entry.Block, s.floorOf(entry.Floor))
-		}
-		left -= entry.Block.size().Memory
-	}
-	if !u.any() {
-		log.release(s)
+	s.retryAt = now + s.backoff
+	if s.leaveLog(blockFailed); p.log.SizeFrom(first).Memory <= p.tailLimit() {
+		s.beginTail(now, fanout.Cursor{Began: first, Unacknowledged: first, Next: first})
+		s.cursor.failed = true
 	}
 }
 
-// fallOff ends the forwarding of a session that has no way left to send all that its receiver lacks, since the log has been damaged.
-func (s *Sender) fallOff() {
-	s.forwarding, s.unrecorded = fellOff, unrecorded{}
-	s.dropBases()
-	s.feed.partition.log.release(s)
-}
-
-// recordBlock believes that the receiver lacks a block's rows.
-func (f *Feed) recordBlock(now time.Duration, block *loggedBlock, floor row.Version) {
-	floor = max(floor, f.openingFrontier.Version())
-	for _, key := range block.keys {
-		f.recordMissed(now, block.table, key, floor)
+// leaveLog leaves all that the receiver has not acknowledged to a round. The session must be reading the log.
+func (s *Sender) leaveLog(why Setback) {
+	p := s.feed.partition
+	s.setbacks, s.lastSetback, s.outpaced = s.setbacks+1, why, why == rowsAreShorter || why == tailTooLong
+	s.leaveJointAudit()
+	s.missed = p.fromNowOn()
+	if first := s.cursor.Unacknowledged; first < p.log.End() {
+		s.missed = missed{epoch: p.log.At(first).Epoch, floor: p.log.At(first).Floor}
 	}
-}
-
-// recordMissed believes that the receiver lacks a row's changes above a floor.
-func (f *Feed) recordMissed(now time.Duration, table *rowset.Table, key row.Key, floor row.Version) {
-	slot, present := table.Find(key)
-	if !present {
-		return // its tombstone was dropped, so the session is BelowHorizon
+	if s.forwarding == forwarding {
+		s.heldUpTo = frontier.NewFloor(s.missed.floor.Version())
 	}
-	ref := refOf(table, slot)
-	if entry, pending := f.backlog.Get(ref); !pending || entry.Floor > floor {
-		f.believe(now, ref, holding{}, floor)
-	}
+	s.forwarding = offTheLog
+	s.dropRecoded()
+	p.log.release(s)
 }

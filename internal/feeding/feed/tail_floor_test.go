@@ -16,25 +16,39 @@ func (h *hop) passChanges(upTo uint64) {
 	}
 }
 
-// The tail leaves a row's first change to its second. The backlog must then hold the frontier below both.
+// The tail leaves a row's first change to its second. The session must then hold the frontier below both.
 func TestATailThatIsGivenUpPromisesNoChangeThatItLeftOut(t *testing.T) {
-	r := newPairedRegion(t)
-	r.host.close()
-	r.publish()
-	filled := r.beginFill(r.host.to, halfOfAFill)
-	r.publish()
-	second := r.relay.log.End()
-	r.publish()
-	filled.passChanges(second)
-	r.now += 2 * keepFor // the receiver is paused
-	if r.publish(); filled.sender.sendsTail() {
-		t.Fatal("the tail goes on")
+	for name, begin := range map[string]func(*pairedRegion) *hop{
+		"a fill": func(r *pairedRegion) *hop { return r.beginFill(r.host.to, halfOfAFill) },
+		"a round": func(r *pairedRegion) *hop {
+			host := r.join(r.relay, r.host.to)
+			host.sender.leaveLog(logFull)
+			for range halfOfAFill {
+				host.turn()
+			}
+			return host
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newPairedRegion(t)
+			r.host.close()
+			r.publish()
+			behind := begin(r)
+			r.publish()
+			second := r.relay.log.End()
+			r.publish()
+			behind.passChanges(second)
+			r.now += 2 * keepFor // the receiver is paused
+			if r.publish(); behind.sender.sendsTail() {
+				t.Fatal("the tail goes on")
+			}
+			behind.drain()
+		})
 	}
-	filled.drain()
 }
 
-// The second change comes in no block, as the rows of a refill do, and is recorded with a floor above the first.
-func TestATailPromisesNoChangeThatItLeftToTheBacklog(t *testing.T) {
+// The second change comes in no block, as the rows of a refill do, and so has no entry that could send the row.
+func TestATailPromisesNoChangeThatItLeftToARowInNoBlock(t *testing.T) {
 	r := newPairedRegion(t)
 	filled := r.beginFill(newDeltaPair(t).to, halfOfAFill)
 	r.publish()

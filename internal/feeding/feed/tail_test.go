@@ -16,7 +16,7 @@ func (r *pairedRegion) beginFill(to *Partition, turns int) *hop {
 	receiver.AskForFill(request)
 	feed := r.relay.NewFeed(Options{Policy: priority.OldestFirst, Eager: true})
 	h := &hop{T: r.T, now: &r.now, from: r.relay, to: to, receiver: receiver, sender: feed.Open(r.now, request)}
-	for range turns {
+	for range max(turns, 2) { // the first has only the Start
 		h.turn()
 	}
 	if !h.sender.sendsTail() {
@@ -24,6 +24,8 @@ func (r *pairedRegion) beginFill(to *Partition, turns int) *hop {
 	}
 	return h
 }
+
+func (s *Sender) sendsTail() bool { return s.forwarding == tailing && s.hasUnfilledKeys() }
 
 // halfOfAFill is about how many turns that takes.
 const halfOfAFill = 12
@@ -91,7 +93,7 @@ func TestATailHasDeletesAndNewRows(t *testing.T) {
 	filled.drain()
 }
 
-func TestATailThatFallsBehindGoesToTheBacklog(t *testing.T) {
+func TestATailThatFallsBehindIsLeftToARound(t *testing.T) {
 	r := newPairedRegion(t)
 	r.relay.account.set(0, 0) // so that a tail may take only the least
 	filled := r.beginFill(newDeltaPair(t).to, halfOfAFill)
@@ -100,26 +102,28 @@ func TestATailThatFallsBehindGoesToTheBacklog(t *testing.T) {
 			t.Fatal("the tail grows without end")
 		}
 	}
-	if filled.drain(); filled.sender.FellOff() {
-		t.Error("the session must begin again")
-	}
+	filled.expectNoBacklog()
+	filled.drain()
 }
 
 // The row would not be found, and so would be left out.
-func TestAFlippedBitInALoggedKeyEndsTheSessionsThatNeedIt(t *testing.T) {
+func TestAFlippedBitInALoggedKeyIsMadeUpForByARound(t *testing.T) {
 	r := newPairedRegion(t)
 	filled := r.beginFill(newDeltaPair(t).to, halfOfAFill)
 	r.publish()
 	r.relay.log.At(r.relay.log.End() - 1).Block.keys[0] ^= 1
-	for range 100 {
-		filled.turn()
+	filled.drain()
+	for r.host.sender.cursor.Next < r.relay.log.End()-1 {
+		r.host.turn()
 	}
 	if err := r.host.sender.HandleReceipt(r.now, &wire.Receipt{Run: r.host.sender.cursor.Began, Failed: true}); err != nil {
 		t.Fatal(err)
 	}
-	r.host.turn()
-	if !filled.sender.FellOff() || !r.host.sender.FellOff() {
-		t.Errorf("the fill ends: %v; the session that cannot decode the block ends: %v", filled.sender.FellOff(), r.host.sender.FellOff())
+	r.host.drain()
+	for _, h := range []*hop{filled, r.host} {
+		if _, why := h.sender.Setbacks(); why != keysDamaged {
+			t.Errorf("the last setback is %q", why)
+		}
 	}
 }
 

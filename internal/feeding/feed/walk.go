@@ -53,6 +53,7 @@ type walks struct {
 func (p *Partition) Step(now time.Duration) {
 	p.LimitSharing(now)
 	p.trimOldBlocks(now)
+	p.maybeEndEpoch(now)
 	left := p.step
 	p.backlogs.Step(&left)
 	for _, f := range p.feeds {
@@ -159,5 +160,5 @@ func (w *walks) continueSweeping(left *backlog.Work) {
 // Walking reports whether the next call of Next will take a step of a walk. It should then be called again soon, even if it has nothing to send.
 func (s *Sender) Walking() bool {
 	f := s.feed
-	return f.walks.guessing() || f.walks.sweeping.Running() || f.order.queuing.Running() || s.unrecorded.any()
+	return f.walks.guessing() || f.walks.sweeping.Running() || f.order.queuing.Running()
 }

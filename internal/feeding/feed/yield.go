@@ -1,29 +1,50 @@
 package feed
 
-import "time"
+import (
+	"time"
 
-// A session that yields still sends tokenBytes this often, so that neither end gives it up.
-const (
-	longestYield = 2 * time.Second
-	tokenBytes   = 256
+	"github.com/larkfeed/freshet/internal/feeding/wire"
 )
 
-// yield reports whether a turn must send nothing, because the sender's own intake is behind and this session is much work.
-// One that has a long backlog also stops forwarding, since its bases would be made as each block is taken in. While
-// the sender is strained, so do all others but the one that their connection favours.
-func (s *Sender) yield(now time.Duration, pace *Pace) bool {
-	if pace.Strained && !pace.Favoured && s.forwarding == forwarding && !s.sendsTail() && s.hasLongBacklog() {
-		s.stopForwarding(now, intakeBehind)
+// A relay lets only a few of its receivers catch up at a time (mux/ration.go). The sessions of the others send no rows, and read none.
+
+// longestSilence is how often such a session shows that it is alive, so that its receiver neither gives it up nor turns to another relay.
+const longestSilence = 2 * time.Second
+
+// CatchingUp reports whether the session has work that must wait for its turn: raw rows, or a comparison of all rows.
+func (s *Sender) CatchingUp() bool {
+	return s.followsLog() && s.state != Checking && (s.forwarding != forwarding || s.comparesRows())
+}
+
+// Sweeping reports whether that work goes through all keys.
+func (s *Sender) Sweeping() bool {
+	return s.CatchingUp() && (!s.readsLog() || s.round != nil || s.comparesRows())
+}
+
+func (s *Sender) comparesRows() bool { return s.Comparing() && !s.positioned }
+
+// Waits reports whether the session has nothing to do for a new block, since its last turn had to yield.
+func (s *Sender) Waits() bool { return s.pace.Yields && s.CatchingUp() && !s.Forwarding() }
+
+// TakeWork returns about how many rows the session has looked at in catching up, since the last call.
+func (s *Sender) TakeWork() (rows int) {
+	if rows, s.worked = s.worked, 0; !s.followsLog() {
+		return 0
 	}
-	if pace.Yields && len(s.outbox) == 0 && (s.hasLongBacklog() || s.Filling() || s.FindingGaps()) {
-		if s.forwarding == forwarding && !s.sendsTail() {
-			s.stopForwarding(now, intakeBehind)
-		}
-		if now-s.workedAt < longestYield {
-			return true
-		}
-		pace.Bytes = tokenBytes
+	return rows
+}
+
+// appendSignOfLife appends a block of no rows, if one is due.
+func (s *Sender) appendSignOfLife(now time.Duration, scratch *Scratch, out []*wire.Message) []*wire.Message {
+	if now-s.activeAt < longestSilence {
+		return out
 	}
-	s.workedAt = now
-	return false
+	s.activeAt = now
+	for _, table := range s.feed.partition.Rows.Tables() {
+		if !table.ID().Dense() {
+			scratch.changes, scratch.slots = scratch.changes[:0], scratch.slots[:0]
+			return append(out, &wire.Message{Body: &wire.Message_Rows{Rows: s.encodeGathered(table, scratch)}})
+		}
+	}
+	return out
 }

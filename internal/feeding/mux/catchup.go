@@ -1,22 +1,27 @@
 package mux
 
-import "time"
+import (
+	"iter"
+	"slices"
+	"time"
+)
 
-// Inside a site, a session that is far behind sends raw rows, and one that has caught up forwards coded blocks,
+// Inside a site, a session that is behind sends raw rows, and one that has caught up forwards coded blocks,
 // which may be a fifth of the size. So a connection can have room for all of its sessions' blocks and not for
 // their raw rows. If sessions that are behind shared it evenly, none of them would ever catch up.
 //
-// A connection therefore favours one such session until it has caught up, and then the next. With so many turns,
-// it can forward blocks beside its backlog (feed/bases.go). The others that are forwarding are favoured too, so that
-// they stay there. The rest still have turns, only fewer.
+// They therefore catch up a few at a time, in order, and only while the connection has a place in the node's ration (ration.go).
 
-// favouredWait gives a stream 32 turns for each of another's. With 24 partitions on a connection,
-// the favoured one catches up if the connection has room for a fourteenth of all their raw rows.
-const favouredWait = evenWait / 32
+// mostSweeps is how many sessions of a connection go through their keys at a time. A tail grows with the time that this
+// takes (feed/tail.go), and a session that waits has none. So those that take turns end sooner than if they all shared the connection.
+const mostSweeps = 4
 
-// fillingWait gives a fill, whose turns are four times as large, as many bytes as one stream that
-// forwards. So it ends even if the blocks of the partitions that were filled first could take the whole connection.
-const fillingWait = 4 * favouredWait
+// forwardingWait gives a stream that reads the log 32 turns for each of an ordinary one's, so that it stays there.
+const forwardingWait = evenWait / 32
+
+// sweepingWait gives a sweep, whose turns are four times as large, as many bytes as one stream that
+// forwards. So it ends even if the blocks of the partitions that caught up first could take the whole connection.
+const sweepingWait = 4 * forwardingWait
 
 // Each turn waits for its partition's lock, and on a busy machine for a core. In small turns a connection then carries
 // less than its rows change by. So one that has had rows waiting for a second takes turns of about catchUpTurnTime.
@@ -36,34 +41,95 @@ func (c *Conn) catchUpTurnBytes(now time.Duration) int {
 type Standing uint8
 
 const (
-	// Ordinary: the session has no rows waiting, or has nothing to gain by catching up.
+	// Ordinary: the session does not follow the log.
 	Ordinary Standing = iota
-	// Behind: it has raw rows to send, and will send only forwarded blocks after the last of them.
-	Behind
-	// Forwarding: it has caught up, or nearly.
+	// Forwarding: it has caught up, or is replaying the log.
 	Forwarding
-	// FindingGaps: it sends only digests, and falls further behind until the last of them is answered.
-	FindingGaps
-	// Filling: it sends the rows of a receiver that has just started, which serves nothing until that is over.
-	Filling
-	// Outrun: blocks have left it no room for its backlog, so it sends a round of raw rows. Those of the other streams must leave it some.
-	Outrun
+	// Trailing: it sends the rows of the latest blocks raw.
+	Trailing
+	// Sweeping: it goes through all its keys, in a fill, a round or a comparison, or is waiting to.
+	Sweeping
 )
 
-// SetStanding records the session's standing. Call it at the end of each turn.
+// SetStanding records the session's standing. Call it when the session opens, and at the end of each turn.
 func (s *Stream) SetStanding(standing Standing) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.setStanding(standing)
+}
+
+// setStanding needs the connection's lock.
+func (s *Stream) setStanding(standing Standing) {
+	c := s.conn
+	if s.standing == standing || s.detached {
+		return
+	}
+	s.standing = standing
+	switch listed := slices.Contains(c.behind, s); {
+	case standing < Trailing:
+		c.behind = slices.DeleteFunc(c.behind, func(other *Stream) bool { return other == s })
+	case !listed:
+		c.behind = append(c.behind, s)
+	}
+	c.options.Ration.setWaiting(c.framedAt, c, c.options.Serving && len(c.behind) > 0)
+	c.resumeYielded(c.framedAt)
+}
+
+// Worked says how many rows the session has just looked at in catching up.
+func (s *Stream) Worked(rows int) { s.conn.worked.Add(int64(rows)) }
+
+// GoToTheBack says that the session has had its chance and not caught up. The other sessions, and the other connections, then go first.
+func (s *Stream) GoToTheBack() {
 	c := s.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	endsFill := s.standing == Filling && standing != Filling
-	if s.standing = standing; endsFill {
+	if i := slices.Index(c.behind, s); i >= 0 {
+		c.behind = append(slices.Delete(c.behind, i, i+1), s)
+		c.options.Ration.demote(c)
 		c.resumeYielded(c.framedAt)
 	}
-	switch {
-	case standing == Behind && c.favoured == nil:
-		c.favoured = s
-	case standing != Behind && c.favoured == s:
-		c.favoured = nil
+}
+
+// mayCatchUp yields the streams that may use their next turns for that. The connection's lock is held.
+func (c *Conn) mayCatchUp(now time.Duration) iter.Seq[*Stream] {
+	return func(yield func(*Stream) bool) {
+		if len(c.behind) == 0 || !c.options.Ration.admits(now, c) {
+			return
+		}
+		sweeps := 0
+		for _, s := range c.behind {
+			if s.standing == Sweeping {
+				sweeps++
+			}
+			if (s.standing != Sweeping || sweeps <= mostSweeps) && !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+// ration tells a turn whether to yield, and how much it may send. The connection's lock is held.
+func (s *Stream) ration(turn *Turn) {
+	if turn.Lane == RowLane {
+		s.yielded = true
+		for other := range s.conn.mayCatchUp(turn.Now) {
+			s.yielded = s.yielded && other != s
+		}
+	}
+	// On a narrow connection a usual turn could take seconds. The tail would grow meanwhile, and the receiver would take us for silent.
+	if s.standing == Sweeping && turn.Pace.Narrow {
+		turn.Pace.Bytes = min(turn.Pace.Bytes, max(int(s.conn.meter.Read(turn.Now).Sent*catchUpTurnTime.Seconds()), tinyTurnBytes/4))
+		s.conn.frameEnded = s.conn.frameEnded || !s.yielded
+	}
+	turn.Pace.Yields, turn.Pace.Strained = s.yielded, s.conn.options.Ration.isStrained(turn.Now)
+}
+
+// resumeYielded gives a turn to the streams that have yielded, once they may use it. The connection's lock is held.
+func (c *Conn) resumeYielded(now time.Duration) {
+	for s := range c.mayCatchUp(now) {
+		if s.yielded {
+			c.enqueue(s, RowLane)
+		}
 	}
 }
 
@@ -73,11 +139,11 @@ func (s *Stream) wait() uint64 {
 	if !s.hadTurn {
 		return evenWait >> LateSteps
 	}
-	if s.standing == Forwarding || s.standing == FindingGaps || s.standing == Outrun || s.conn.favoured == s {
-		return favouredWait
-	}
-	if s.standing == Filling {
-		return fillingWait
+	switch s.standing {
+	case Forwarding, Trailing:
+		return forwardingWait
+	case Sweeping:
+		return sweepingWait
 	}
 	return evenWait >> s.late
 }

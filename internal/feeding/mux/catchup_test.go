@@ -3,31 +3,170 @@ package mux
 import (
 	"math"
 	"testing"
+	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
-// Each of a shard's 24 partitions changes by a third of the raw rows that the connection carries.
-func TestOneSessionCatchesUpThoughAllChangeFasterThanTheirTurns(t *testing.T) {
-	c, _ := open(0)
-	var sessions []*laneSession
-	for range 24 {
-		s := attachModel(c, partition.BaseModel, RowLane, 100*maxTurnBytes)
-		s.stream.SetStanding(Behind)
-		sessions = append(sessions, s)
+// sweep is a session that has so many rows to send, and takes some of them in each turn that does not yield.
+type sweep struct {
+	stream       *Stream
+	left, inTurn int
+	turns        int
+}
+
+func (s *sweep) Take(turn Turn, messages []*wire.Message) []*wire.Message {
+	if turn.Pace.Yields || s.left <= 0 {
+		return messages
 	}
-	for frames := 0; sessions[0].left > 0; frames++ {
-		if frames == 1000 {
-			t.Fatalf("the first session is still %d bytes behind", sessions[0].left)
+	s.left, s.turns = s.left-s.inTurn, s.turns+1
+	s.stream.Worked(s.inTurn)
+	if s.stream.EndFrame(); s.left <= 0 {
+		s.stream.SetStanding(Forwarding)
+	}
+	s.stream.RequestTurns(s.left > 0, false)
+	return messages
+}
+
+func attachSweep(c *Conn, rows, inTurn int) *sweep {
+	s := &sweep{left: rows, inTurn: inTurn}
+	s.stream = c.Attach(partition.BaseModel.Copy(0), s)
+	s.stream.SetStanding(Sweeping)
+	s.stream.RequestTurns(true, false)
+	return s
+}
+
+// relay has one place, and gives each of its connections a frame in every step.
+type relay struct {
+	now    time.Duration
+	ration Ration
+	conns  []*Conn
+	// behind says that its intake is.
+	behind bool
+}
+
+const relayStep = 10 * time.Millisecond
+
+// addHost adds one that has so many rows to take, at some rate.
+func (r *relay) addHost(rows, perSecond int) *sweep {
+	c, _ := open(r.now)
+	c.options.Serving, c.options.Ration = true, &r.ration
+	r.conns = append(r.conns, c)
+	return attachSweep(c, rows, perSecond/int(time.Second/relayStep))
+}
+
+func (r *relay) run(length time.Duration) {
+	for end := r.now + length; r.now < end; r.now += relayStep {
+		for _, c := range r.conns {
+			if r.behind {
+				c.IntakeBehind(r.now)
+			}
+			c.Tick(r.now)
+			c.Next(r.now, nil, math.Inf(1))
+		}
+	}
+}
+
+// Each of a shard's 24 partitions changes by a sixth of the raw rows that the connection carries.
+func TestSessionsCatchUpAFewAtATimeThoughAllChangeFasterThanTheirTurns(t *testing.T) {
+	c, _ := open(0)
+	var sessions []*sweep
+	for range 24 {
+		sessions = append(sessions, attachSweep(c, 600, 6))
+	}
+	for frames := 0; sessions[23].left > 0; frames++ {
+		if frames == 20_000 {
+			t.Fatalf("the last session is still %d rows behind", sessions[23].left)
 		}
 		for _, s := range sessions {
-			s.left += maxTurnBytes / 3
+			if s.turns > 0 && s.left > 0 {
+				s.left++
+			}
 		}
 		c.Next(0, nil, math.Inf(1))
 	}
-	for i, s := range sessions {
-		if s.sent == 0 {
-			t.Errorf("session %d had no turn meanwhile", i)
+}
+
+func TestAHostKeepsItsPlaceUntilItHasCaughtUp(t *testing.T) {
+	for _, behind := range []bool{false, true} {
+		r := &relay{behind: behind}
+		first, second := r.addHost(60*placeRate, placeRate), r.addHost(placeRate, placeRate)
+		if r.run(59 * time.Second); second.turns > 0 {
+			t.Errorf("the second host began while the first had %d rows left", first.left)
 		}
+		if r.run(2100 * time.Millisecond); first.left > 0 || second.left > 0 {
+			t.Errorf("%d and %d rows are left", first.left, second.left)
+		}
+	}
+}
+
+func TestSlowHostsHoldNoPlaceAgainstAFastOne(t *testing.T) {
+	for behind, patience := range map[bool]time.Duration{false: 1200 * time.Millisecond, true: longestSlowPlace + 2*time.Second} {
+		r := &relay{behind: behind}
+		for range 8 {
+			r.addHost(math.MaxInt, 1000)
+		}
+		r.run(9 * longestSlowPlace)
+		fast := r.addHost(placeRate, placeRate)
+		if r.run(patience); fast.left > 0 {
+			t.Errorf("the intake is behind: %v; %d rows are left", behind, fast.left)
+		}
+	}
+}
+
+func TestOnlyOneSlowHostAtATimeCatchesUpWhileTheIntakeIsBehind(t *testing.T) {
+	r := &relay{behind: true}
+	first, second := r.addHost(math.MaxInt, 1000), r.addHost(math.MaxInt, 1000)
+	if r.run(longestSlowPlace); first.turns == 0 || second.turns > 0 {
+		t.Errorf("they had %d and %d turns", first.turns, second.turns)
+	}
+}
+
+func TestAHostWhoseRoundWasInVainLetsTheOthersGoFirst(t *testing.T) {
+	r := &relay{}
+	endless, second := r.addHost(math.MaxInt, placeRate), r.addHost(placeRate, placeRate)
+	r.run(time.Second)
+	endless.stream.GoToTheBack()
+	turns := endless.turns
+	if r.run(time.Second); second.left > 0 || endless.turns > turns+1 {
+		t.Errorf("the second host has %d rows left", second.left)
+	}
+	if r.run(time.Second); endless.turns < turns+90 {
+		t.Error("the first has not got its place back")
+	}
+}
+
+// An empty host asks for its next partition only at a tick after it has been sent the last.
+func TestAHostKeepsItsTurnBetweenTwoFills(t *testing.T) {
+	r := &relay{}
+	first, _, third := r.addHost(placeRate, placeRate), r.addHost(placeRate, placeRate), r.addHost(placeRate, placeRate)
+	r.run(1200 * time.Millisecond)
+	next := attachSweep(first.stream.conn, placeRate, first.inTurn)
+	if r.run(1750 * time.Millisecond); next.turns < 90 || third.turns > 0 {
+		t.Errorf("its second fill had %d turns, and a host that asked later %d", next.turns, third.turns)
+	}
+}
+
+func TestASiblingGoesAheadOfTheHostsThatWait(t *testing.T) {
+	r := &relay{}
+	_, waiting := r.addHost(placeRate, placeRate), r.addHost(placeRate, placeRate)
+	r.run(relayStep)
+	c, _ := open(r.now)
+	c.options.Serving, c.options.Sibling, c.options.Ration = true, true, &r.ration
+	r.conns = append(r.conns, c)
+	sibling := attachSweep(c, placeRate, waiting.inTurn)
+	if r.run(1900 * time.Millisecond); sibling.turns < 80 || waiting.turns > 0 {
+		t.Errorf("the sibling had %d turns, and the host %d", sibling.turns, waiting.turns)
+	}
+}
+
+func TestAHostThatGoesAwayGivesUpItsPlace(t *testing.T) {
+	r := &relay{behind: true}
+	gone, second := r.addHost(math.MaxInt, placeRate), r.addHost(placeRate, placeRate)
+	r.run(time.Second)
+	gone.stream.Detach()
+	if r.run(time.Second); second.left > 0 || len(r.ration.line) > 1 {
+		t.Errorf("%d rows are left, and %d connections wait", second.left, len(r.ration.line))
 	}
 }

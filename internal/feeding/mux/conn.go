@@ -47,6 +47,8 @@ type Options struct {
 	Serving bool
 	// Ration is the node's, or nil. It limits the connections that are Serving.
 	Ration *Ration
+	// Sibling says that the remote is a relay of this site, whose catching up goes ahead of any host's.
+	Sibling bool
 	// MaxReport is the size of the largest status report that the remote node may send.
 	MaxReport int
 
@@ -104,9 +106,10 @@ type Conn struct {
 	uncutSession    uint64
 	uncutOfReceiver bool
 	cutsUntil       time.Duration
-	// favoured is the one stream that is being helped to catch up, or nil; see catchup.go.
-	favoured *Stream
-	trend    backlogTrend
+	// behind is the streams that have to catch up, in order, and worked counts their rows for the ration; see catchup.go.
+	behind []*Stream
+	worked atomic.Int64
+	trend  backlogTrend
 	// classes has one for each model that has had a stream; see class.go.
 	classes []*class
 	// rate is the connection's share of its link at the last call of Next, which was at framedAt. weight is the last that Weight returned.

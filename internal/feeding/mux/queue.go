@@ -61,7 +61,8 @@ type Stream struct {
 	standing   Standing
 	rowBacklog int64
 	// yielded says that its last turn for rows was told to; see ration.go.
-	yielded bool
+	yielded  bool
+	detached bool
 	// promisedAsOf dates the frontier in the session's last Progress, if it has sent one.
 	hasPromised  bool
 	target       time.Duration // of its model
@@ -83,9 +84,8 @@ func (s *Stream) Detach() {
 	c := s.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.favoured == s {
-		c.favoured = nil
-	}
+	s.setStanding(Ordinary)
+	s.detached = true
 	isThis := func(other *Stream) bool { return other == s }
 	s.class.streams--
 	c.streams = slices.DeleteFunc(c.streams, isThis)
@@ -200,7 +200,6 @@ func (c *Conn) dequeue(turn *Turn) *Stream {
 	queue[0] = nil
 	k.queues[turn.Lane] = queue[1:]
 	stream.waiting[turn.Lane] = false
-	turn.Pace.Favoured = c.favoured == stream
 	stream.ration(turn)
 	stream.hadTurn = true
 	k.round[turn.Lane] = stream.round[turn.Lane]

@@ -7,18 +7,28 @@ import (
 	"time"
 )
 
-// A relay that falls behind takes every host with it, and a host that is filled late takes nobody. So while a relay's own
-// intake is behind, only a few of its connections inside the site may fill, compare or send a long backlog. The rest yield.
-// Each of those few gets enough to finish, whereas all together might never gain on the writes. Blocks, layers and Progress never yield.
+// A relay that falls behind takes every host with it, and a host that catches up late takes nobody. So a relay has a few
+// places for catching up, each worth about a core. Its connections inside the site get them in order of asking, its siblings
+// first, and keep them until they have caught up. Blocks, layers and Progress need no place.
+//
+// A receiver that takes its rows slowly costs little, so it takes up only a part of a place, and others go on beside it.
+// But while the relay's own intake is behind, that is the likelier reason for being slow, and each takes a whole place.
+//
+// One that may never catch up goes to the back of the line: after a round that was in vain, or after holding a whole place for long and slowly.
 
 const (
 	// intakeBehindFor is how long one sign that the intake is behind counts.
 	intakeBehindFor = time.Second
 	// strainedFor is how long after that the node still spares its CPU. It would otherwise take up the work that had put it behind.
 	strainedFor = 10 * time.Second
-	// A connection loses its place to another once it has had no use for it for idlePlace, or has had it for longestPlace.
-	idlePlace    = time.Second
-	longestPlace = 10 * time.Second
+	// placeRate is the rows a second that fill a place. A connection's rate is measured over at least rateWindow.
+	placeRate  = 1_000_000
+	rateWindow = 100 * time.Millisecond
+	// A connection that takes under slowShare of a place is slow, and may have a whole one for longestSlowPlace.
+	slowShare        = 1.0 / 16
+	longestSlowPlace = 10 * time.Second
+	// One that has done nothing for idlePlace takes no place at all.
+	idlePlace = time.Second
 )
 
 // Ration says which of a node's connections may catch up. It is safe for concurrent use. A nil one lets them all.
@@ -27,14 +37,25 @@ type Ration struct {
 
 	mu sync.Mutex
 	// more is how many places there are beyond the first.
-	more   int
-	places []place
+	more int
+	// line is the connections that have sessions behind. Other relays are first, and those that have been demoted last.
+	line []*claim
+	// now is the latest time that any of them has given. One that cannot send knows only that of its last frame.
+	now time.Duration
 }
 
-// place is one connection's right to catch up.
-type place struct {
-	conn        *Conn
-	taken, used time.Duration
+// claim is one connection's part in the line.
+type claim struct {
+	conn              *Conn
+	admitted, demoted bool
+	// away says that it has had no session behind since leftAt. An empty host asks for a few partitions at a time, so it keeps its turn for idlePlace.
+	away   bool
+	leftAt time.Duration
+	// share is the part of a place that it took in its last window, which ended at measured.
+	share    float64
+	measured time.Duration
+	// workedAt is when it was last seen to work, and briskAt when it was last not slow, or the node not strained.
+	workedAt, briskAt time.Duration
 }
 
 // SetPlaces says how many connections may catch up at once, which is one by default.
@@ -51,9 +72,6 @@ func (c *Conn) IntakeBehind(now time.Duration) {
 	}
 }
 
-// isBehind reports whether the intake is behind.
-func (r *Ration) isBehind(now time.Duration) bool { return r.BehindWithin(now, intakeBehindFor) }
-
 // BehindWithin reports whether the last sign that the intake is behind is younger than some age.
 func (r *Ration) BehindWithin(now, age time.Duration) bool {
 	if r == nil {
@@ -68,71 +86,123 @@ func (r *Ration) isStrained(now time.Duration) bool {
 	return r.BehindWithin(now, intakeBehindFor+strainedFor)
 }
 
-// admits reports whether a connection may catch up now. If it wants to, it is given a place or keeps its own, if that can be.
-func (r *Ration) admits(now time.Duration, c *Conn, wants bool) bool {
-	if !r.isBehind(now) {
+func (r *Ration) placeInLine(c *Conn) int {
+	return slices.IndexFunc(r.line, func(each *claim) bool { return each.conn == c })
+}
+
+// setWaiting says whether a connection has sessions that are behind.
+func (r *Ration) setWaiting(now time.Duration, c *Conn, waiting bool) {
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch own := r.placeInLine(c); {
+	case waiting && own < 0:
+		end := len(r.line)
+		for end > 0 && (r.line[end-1].demoted || c.options.Sibling && !r.line[end-1].conn.options.Sibling) {
+			end--
+		}
+		r.line = slices.Insert(r.line, end, &claim{conn: c})
+	case waiting:
+		r.line[own].away = false
+	case own >= 0 && !r.line[own].away:
+		r.line[own].away, r.line[own].admitted, r.line[own].leftAt = true, false, max(r.now, now)
+		r.givePlaces(now)
+	}
+}
+
+// demote moves a connection to the back of the line, where it must be admitted again.
+func (r *Ration) demote(c *Conn) {
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if own := r.placeInLine(c); own >= 0 {
+		r.moveToBack(own)
+	}
+}
+
+func (r *Ration) moveToBack(place int) {
+	moved := r.line[place]
+	moved.admitted, moved.demoted = false, true
+	r.line = append(slices.Delete(r.line, place, place+1), moved)
+}
+
+// admits reports whether a connection may catch up now.
+func (r *Ration) admits(now time.Duration, c *Conn) bool {
+	if r == nil {
 		return true
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	own := slices.IndexFunc(r.places, func(p place) bool { return p.conn == c })
-	if !wants {
-		return own >= 0
-	}
-	if own >= 0 {
-		r.places[own].used = now
-		return true
-	}
-	if lost := slices.IndexFunc(r.places, func(p place) bool { return now-p.used >= idlePlace || now-p.taken >= longestPlace }); lost >= 0 {
-		r.places = slices.Delete(r.places, lost, lost+1)
-	}
-	if len(r.places) > r.more {
-		return false
-	}
-	r.places = append(r.places, place{conn: c, taken: now, used: now})
-	return true
+	r.givePlaces(now)
+	own := r.placeInLine(c)
+	return own < 0 || r.line[own].admitted
 }
 
-// mustYield reports whether a stream's next turn for rows must. The connection's lock is held.
-func (s *Stream) mustYield(now time.Duration) bool {
-	c, wants := s.conn, s.standing != Ordinary && s.standing != Forwarding
-	return c.options.Serving && (s.awaitsOtherFills() || !c.options.Ration.admits(now, c, wants))
-}
-
-// mostFills is how many fills a connection carries at a time. A fill's tail grows with the time that it takes (feed/tail.go),
-// and one that has not begun has none. So fills that take turns end sooner than if they all shared the connection.
-const mostFills = 4
-
-// awaitsOtherFills reports whether the stream is a fill behind so many. The connection's lock is held.
-func (s *Stream) awaitsOtherFills() bool {
-	if s.standing != Filling {
-		return false
+// givePlaces admits connections from the front of the line while half a place is free. It takes a place back only while the node is strained.
+func (r *Ration) givePlaces(now time.Duration) {
+	r.now = max(r.now, now)
+	now, strained := r.now, r.isStrained(r.now)
+	r.line = slices.DeleteFunc(r.line, func(each *claim) bool { return each.away && now-each.leftAt >= idlePlace })
+	for _, each := range r.line {
+		each.measure(now, strained)
 	}
-	ahead := 0
-	for _, other := range s.conn.streams {
-		if other == s || ahead == mostFills {
-			break
-		}
-		if other.standing == Filling {
-			ahead++
+	if slow := slices.IndexFunc(r.line, func(each *claim) bool { return each.admitted && now-each.briskAt > longestSlowPlace }); slow >= 0 {
+		r.moveToBack(slow)
+	}
+	const enough = 0.5
+	free := float64(r.more + 1)
+	for _, each := range r.line {
+		// One that has been demoted gives way to any that is ahead of it.
+		if each.admitted && !each.demoted {
+			each.admitted = free >= enough || !strained
+			free -= each.takes(now, strained)
 		}
 	}
-	return ahead == mostFills
-}
-
-// ration tells a turn whether to yield. The connection's lock is held.
-func (s *Stream) ration(turn *Turn) {
-	if turn.Lane == RowLane {
-		s.yielded = s.mustYield(turn.Now)
-	}
-	turn.Pace.Yields, turn.Pace.Strained = s.yielded, s.conn.options.Ration.isStrained(turn.Now)
-}
-
-// resumeYielded gives a turn to the streams that have yielded, once they may use it. The connection's lock is held.
-func (c *Conn) resumeYielded(now time.Duration) {
-	for _, s := range c.streams {
-		if s.yielded && !s.mustYield(now) {
-			c.enqueue(s, RowLane)
+	for _, each := range r.line {
+		switch {
+		case each.away || each.admitted && !each.demoted:
+			continue
+		case free < enough:
+			each.admitted = each.admitted && !strained
+		case !each.admitted:
+			each.admit(now)
 		}
+		free -= each.takes(now, strained)
+	}
+}
+
+// takes returns the part of a place that the connection takes up.
+func (c *claim) takes(now time.Duration, strained bool) float64 {
+	switch {
+	case !c.admitted || now-c.workedAt >= idlePlace:
+		return 0
+	case strained:
+		return 1
+	}
+	return c.share
+}
+
+func (c *claim) admit(now time.Duration) {
+	c.admitted, c.share, c.measured, c.workedAt, c.briskAt = true, 1, now, now, now
+	c.conn.worked.Store(0)
+	c.conn.wake()
+}
+
+func (c *claim) measure(now time.Duration, strained bool) {
+	window := now - c.measured
+	if !c.admitted || window < rateWindow {
+		return
+	}
+	rows := c.conn.worked.Swap(0)
+	c.share, c.measured = min(float64(rows)/window.Seconds()/placeRate, 1), now
+	if rows > 0 {
+		c.workedAt = now
+	}
+	if c.share >= slowShare || !strained {
+		c.briskAt = now
 	}
 }

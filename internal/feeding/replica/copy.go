@@ -91,8 +91,12 @@ type Contents struct {
 
 // NewContents returns contents that are not yet the copy's. It needs no lock.
 func (c *Copy) NewContents(rows *rowset.Set) Contents {
+	p := c.NewPartition(rows, &c.Node.memory)
+	if c.Node.hooks.KeepsLog {
+		p.KeepLog()
+	}
 	return Contents{
-		Partition:     c.NewPartition(rows, &c.Node.memory),
+		Partition:     p,
 		regionOptions: feed.Options{Policy: c.Options.Policy, Delta: c.Options.Delta, Noted: c.Node.hooks.NoteDeliveries, Shared: c.Node.hooks.SharesBlocks},
 	}
 }

@@ -45,7 +45,7 @@ func (out *Outbound) noteCourse(now time.Duration) {
 		log = out.copy.Log.Info
 	}
 	switch {
-	case sender.State() == feed.CaughtUp && (setbacks == 0 || sender.Forwarding() && !sender.CatchingUp()):
+	case sender.State() == feed.CaughtUp && (setbacks == 0 || !sender.CatchingUp()):
 		c.caughtUp, c.setbacks = true, setbacks
 		out.logCourse(log, "a receiver has caught up", "took", took.Round(time.Millisecond))
 	case setbacks > c.setbacks && !c.told && took >= notableCatchUp:
@@ -56,10 +56,7 @@ func (out *Outbound) noteCourse(now time.Duration) {
 
 // noteClosed precedes the closing of the session.
 func (out *Outbound) noteClosed() {
-	switch {
-	case out.Sender.FellOff():
-		out.logCourse(out.copy.Log.Info, "a receiver has lost its place in the log, and will be compared")
-	case out.Peer.Local():
+	if out.Peer.Local() {
 		out.logCourse(out.copy.Log.Debug, "a feed has ended", "state", out.Sender.State())
 	}
 }

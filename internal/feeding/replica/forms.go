@@ -13,8 +13,8 @@ import (
 func (out *Outbound) finish(turn mux.Turn, messages []*wire.Message) {
 	for _, message := range messages {
 		out.address(message)
-		if forwarded := message.GetForwarded(); forwarded != nil && (turn.Narrow || out.Peer.Remote.Role == Host) {
-			forwarded.Rows = feed.InOneForm(forwarded.Rows, turn.Narrow)
+		if forwarded := message.GetForwarded(); forwarded != nil && (turn.Pace.Narrow || out.Peer.Remote.Role == Host) {
+			forwarded.Rows = feed.InOneForm(forwarded.Rows, turn.Pace.Narrow)
 		}
 	}
 }

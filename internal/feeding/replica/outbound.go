@@ -69,7 +69,9 @@ type Outbound struct {
 	movedAt time.Duration
 	// numberedTables has the id behind each table number that the session has sent; see countSent.
 	numberedTables map[uint32]uint64
-	course         course
+	// roundsInVain is the Sender's, as of the last turn.
+	roundsInVain int
+	course       course
 	announcing
 	succession
 }
@@ -98,6 +100,7 @@ func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, the
 	c.Partition.AddFill(request, theirs.Highest)
 	out.Sender = out.Feed.Open(now, request)
 	out.noteOpened(now)
+	out.stream.SetStanding(out.standing())
 	if out.Region == nil {
 		out.Sender.RepeatMarks() // they cost no budget, and the last connection may have been a slow one
 	}
@@ -209,10 +212,10 @@ func (c *Copy) EndOutboundIf(ends func(*Outbound) bool) {
 	}
 }
 
-// endBelowHorizon ends the sessions whose receivers need tombstones, or blocks, that this copy no longer has.
+// endBelowHorizon ends the sessions whose receivers need tombstones that this copy no longer has.
 func (c *Copy) endBelowHorizon() {
 	for _, out := range slices.Clone(c.Outbound) {
-		if out.Sender.BelowHorizon() || out.Sender.FellOff() {
+		if out.Sender.BelowHorizon() {
 			out.end()
 		}
 	}
@@ -276,7 +279,7 @@ func (c *Copy) NotifyAll() {
 func (c *Copy) notifyPending() {
 	for _, out := range c.Outbound {
 		if !out.Sender.Idle() {
-			out.notify()
+			out.requestTurns(!out.Sender.Waits())
 		}
 	}
 }
@@ -312,7 +315,7 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 	if out.Sender == nil {
 		return messages
 	}
-	if out.Sender.MissedATable() || out.Sender.FellOff() {
+	if out.Sender.MissedATable() {
 		out.end()
 		return messages
 	}
@@ -360,8 +363,8 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 	}
 	out.noteCourse(turn.Now)
 	out.noteLateness(turn.Now)
-	out.stream.SetStanding(out.standing(turn))
-	more := sentSome && (!out.Sender.Idle() || out.Sender.Auditing()) || out.Sender.Walking() || out.moreForSibling
+	worked := out.noteCatchUp()
+	more := (sentSome || worked) && (!out.Sender.Idle() || out.Sender.Auditing()) || out.Sender.Walking() || out.moreForSibling
 	out.keepsUp = !more
 	out.requestTurns(more)
 	return messages
@@ -413,29 +416,38 @@ func (out *Outbound) takeBlocks(turn mux.Turn, messages []*wire.Message) []*wire
 // noteReplay lets a plain host put its lookups before a replay. A relay may not, since its hosts wait for those rows too.
 // A narrow connection paces the blocks by itself, and has no bytes to spare for marks.
 func (out *Outbound) noteReplay(turn mux.Turn) {
-	if out.Peer.Remote.Role == Host && !turn.Narrow {
+	if out.Peer.Remote.Role == Host && !turn.Pace.Narrow {
 		out.Sender.NoteReplay(turn.Now)
 	} else {
 		out.Sender.EndReplay()
 	}
 }
 
-func (out *Outbound) standing(turn mux.Turn) mux.Standing {
+func (out *Outbound) standing() mux.Standing {
 	switch {
-	case out.Sender.Filling():
-		return mux.Filling
-	case out.Sender.Outrun():
-		return mux.Outrun
-	case out.Sender.FindingGaps():
-		return mux.FindingGaps
-	case turn.Pace.Favoured && out.Sender.CatchingUp():
-		return mux.Behind
+	case out.Sender.Sweeping():
+		return mux.Sweeping
+	case out.Sender.CatchingUp():
+		return mux.Trailing
 	case out.Sender.Forwarding():
 		return mux.Forwarding
-	case out.Sender.CatchingUp():
-		return mux.Behind
 	}
 	return mux.Ordinary
+}
+
+// noteCatchUp tells the connection what a turn has done to catch up, and reports whether that was anything.
+func (out *Outbound) noteCatchUp() (worked bool) {
+	const frameOfRows = 512 // which may have come to few bytes
+	out.stream.SetStanding(out.standing())
+	rows := out.Sender.TakeWork()
+	if out.stream.Worked(rows); rows >= frameOfRows {
+		out.stream.EndFrame()
+	}
+	if rounds := out.Sender.RoundsInVain(); rounds > out.roundsInVain {
+		out.roundsInVain = rounds
+		out.stream.GoToTheBack()
+	}
+	return rows > 0
 }
 
 // noteLateness tells the connection how far a session across sites is behind. That needs no proof: a guessed

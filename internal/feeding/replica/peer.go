@@ -113,6 +113,7 @@ func (n *Node) Connect(now time.Duration, remote Identity, wake func()) *Peer {
 	}
 	// Any node of a region may answer lookups. Between sites, small frames would cost too many bytes.
 	options.Serving = remote.Role == Host || remote.Role == Relay && p.Local()
+	options.Sibling = remote.Role == Relay && p.Local()
 	if remote.Role == Host {
 		options.MaxReport = MaxHostReport
 	}

@@ -109,7 +109,7 @@ func (c *Copy) Status(now time.Duration) CopyStatus {
 		out.cursorLock.Lock()
 		each.BacklogRows, each.BacklogBytes = out.Sender.Backlog()
 		out.cursorLock.Unlock()
-		each.Raw = out.Peer.Local() && (!out.Sender.Forwarding() || out.Sender.CatchingUp())
+		each.Raw = out.Peer.Local() && (!out.Sender.Forwarding() || out.Sender.OwesRows())
 		each.OverdueRows = out.Sender.Feed().BacklogBelow(max(c.Partition.Timeline.VersionAt(now-c.Options.Target), 1))
 		each.SentAge = ageSince(now, c.Partition.Timeline.AsOf(out.Feed.Frontier()))
 		status.Feeds = append(status.Feeds, each)

@@ -32,7 +32,9 @@ type Set struct {
 	tables []*Table
 	byID   map[row.Table]*Table
 	// size is kept up to date by the tables.
-	size   store.Size
+	size store.Size
+	// stamp is from StampWith, or nil.
+	stamp  *store.Stamp
 	closed bool
 	damage damage
 }
@@ -60,10 +62,21 @@ func (s *Set) Table(id row.Table) *Table {
 		table = &Table{Table: store.NewTable(id), Number: uint32(len(s.tables))}
 		table.OnDamage(func(slot store.Slot) { s.damage.note(table, slot) })
 		table.CountIn(&s.size)
+		if s.stamp != nil {
+			table.StampWith(s.stamp)
+		}
 		s.tables = append(s.tables, table)
 		s.byID[id] = table
 	}
 	return table
+}
+
+// StampWith is store.Table's, for every table that there is or will be.
+func (s *Set) StampWith(current *store.Stamp) {
+	s.stamp = current
+	for _, table := range s.tables {
+		table.StampWith(current)
+	}
 }
 
 // Existing returns a table, or nil. Unlike Table it changes nothing.

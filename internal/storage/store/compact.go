@@ -61,6 +61,9 @@ func (t *Table) move(from, to Slot) bool {
 	if t.isLive(from) {
 		t.live[to/64] |= 1 << (to % 64)
 	}
+	if t.current != nil {
+		t.stamps[to] = t.stamps[from]
+	}
 	t.erase(from)
 	s.entries[position] = newEntry(key, to)
 	t.index.changes++

@@ -95,6 +95,7 @@ func (t *Table) Overwrite(likely []Slot, from *Staged, first int, covered, ceili
 		// The rows of a long block have left the nearest caches since they were decoded.
 		if later := end + rowsAhead; later < len(likely) && likely[later] != NoSlot {
 			prefetch.Bytes(t.records.record(uint32(likely[later])))
+			t.prefetchStamp(likely[later])
 		}
 		record, staged := t.records.record(uint32(likely[end])), from.record(end)
 		version, held, sum := versionOf(staged), max(versionOf(record), t.restamped), record[len(staged):]
@@ -105,6 +106,7 @@ func (t *Table) Overwrite(likely []Slot, from *Staged, first int, covered, ceili
 		copy(record[versionOffset:], staged[versionOffset:])
 		binary.LittleEndian.PutUint32(sum, from.sums[end])
 		t.newest = max(t.newest, version)
+		t.stamp(likely[end])
 	}
 	t.writes += uint64(end - first)
 	return end

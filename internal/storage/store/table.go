@@ -36,6 +36,9 @@ type Table struct {
 	// live has a bit for each slot, set if the row has a value.
 	live       []uint64
 	tombstones int
+	// stamps has one for each slot, unless current is nil; see stamps.go.
+	stamps  []Stamp
+	current *Stamp
 	// newest is at or above the version of every row.
 	newest row.Version
 	// restamped is the least version of a row that has a value, whatever its record says; see Restamp.
@@ -78,13 +81,13 @@ func (t *Table) Writes() uint64 { return t.writes }
 
 // Bytes returns the memory that the table occupies.
 func (t *Table) Bytes() int64 {
-	return t.records.Bytes() + t.index.bytes + t.layerBytes + 8*int64(cap(t.live))
+	return t.records.Bytes() + t.index.bytes + t.layerBytes + 8*int64(cap(t.live)) + int64(cap(t.stamps))
 }
 
 // Close empties the table. No value of a fixed-width row may be used afterwards.
 func (t *Table) Close() {
 	t.records.Close()
-	*t = Table{id: t.id, records: t.records, index: newIndex(&t.records, t.index.onDamage), writes: t.writes + 1, total: t.total, counted: t.counted}
+	*t = Table{id: t.id, records: t.records, index: newIndex(&t.records, t.index.onDamage), writes: t.writes + 1, total: t.total, counted: t.counted, current: t.current}
 	t.recount()
 }
 
@@ -120,6 +123,9 @@ func (t *Table) allocate(key row.Key) Slot {
 	binary.LittleEndian.PutUint64(t.records.At(uint32(slot)), uint64(key))
 	if int(slot/64) == len(t.live) {
 		t.live = append(t.live, 0)
+	}
+	if t.current != nil && int(slot) == len(t.stamps) {
+		t.stamps = append(t.stamps, *t.current)
 	}
 	if t.id.Dense() && int(slot) == len(t.layers) {
 		t.layers = append(t.layers, nil)
@@ -159,6 +165,7 @@ func (t *Table) Adopt(slot Slot, version row.Version, value []byte) {
 // noteSet brings all that is kept beside the records up to date with one of them.
 func (t *Table) noteSet(slot Slot, version row.Version, live bool) {
 	t.setLive(slot, live)
+	t.stamp(slot)
 	t.writes++
 	t.newest = max(t.newest, version)
 }

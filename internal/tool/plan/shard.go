@@ -18,7 +18,7 @@ const (
 	mostLocalBytesBeside    = 8
 )
 
-// Shard is the bytes of memory that one shard's nodes need, while no host is being filled and no other region is fed.
+// Shard is the bytes of memory that one shard's nodes need, while no other region is fed.
 type Shard struct {
 	Host, Relay float64
 	// Log is the most of a relay's that its log of blocks takes. A host that is away for longer than LogSpan cannot resume in it.
