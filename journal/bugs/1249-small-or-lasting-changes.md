@@ -6,7 +6,7 @@
 
 **How it shows.** A ranker's non-persistent table of 320,000 sines differs from its trainer's by 0.01 in one place, and is served. [The sketch](724-unsaved-buffer-changed-before-attach.md) has eight sums, and that passes for rounding.
 
-**The attempt.** The commit "Try 251 sums in a buffer's sketch" gave it more, and the next took them out. A sound ranker here is a table of sines that was computed in float64, against the trainer's in float32, in seven widths from 16 to 128.
+**The attempt.** `276b5c44` gave it more sums, and `6a624b73` took them out. A sound ranker here is a table of sines that was computed in float64, against the trainer's in float32, in seven widths from 16 to 128.
 
 | sums | bytes with each publish of the tower | least of 0.1, 0.01 and 0.001 seen in 320,000 values | in 3,200,000 | sound rankers refused, of 7, at 8,192, 16,384 and 32,768 positions |
 |---|---|---|---|---|
