@@ -511,6 +511,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1160: [Copies of one append filled a slow follower's connection](1160-probes-fill-the-connection.md)
 - 1333: [A restarted node was never ready while a layer changed faster than its network took it](1333-never-ready-beside-a-busy-layer.md)
 - 1334: [One relay that was cut off made its two healthy siblings refuse](1334-cut-off-relay-takes-every-job.md)
+- 1335: [Shards refuse, or stay behind, after a relay's restart, verdict or shortage of CPU](1335-shards-behind-after-a-relays-fault.md) (fixed in part)
 - 1700: [The work stayed with a stand-in that could not do it all](1700-work-stays-with-an-overworked-stand-in.md)
 - 1701: [A relay on a bad path was not found sick while both relays were robbed](1701-theft-hides-a-bad-path.md)
 - 1702: [An import returned while the sibling's rows were piling up](1702-import-returns-while-rows-pile-up.md)
