@@ -34,10 +34,11 @@ A round then finds it as it finds any row, with no change outside package `store
 
 ## The ration
 
-A relay has a place for every four cores. Connections get them in order of asking, siblings first, and keep them until they have caught up. A session that waits reads nothing, and sends an empty block every 2 s.
+A relay has a place for every four cores. Connections get them by rank, then in order of asking, and keep them until they have caught up. A session that waits reads nothing, and sends an empty block every 2 s.
 
 | rule | why |
 |---|---|
+| A sibling waits for no host, and a host that needs only a round waits for no fill. One that only resends a block needs no place, unless the intake is behind. | We first had one line. After a loss of power, a host that was serving could then have waited behind nineteen fills, for longer than the bound. |
 | A host takes the share of a place that its rate is of a million rows a second. | Sixteen hosts on thin cards cost the relay almost nothing, so they need not wait for each other, and hold up no sound host. |
 | While the intake has lately been behind, each takes a whole place. | The relay is then the likelier cause of a low rate, and shares would admit everybody. |
 | A host goes to the back after a round that did not bring it back to the log, or after 10 s of holding a whole place slowly. Newcomers go ahead of such hosts. | It may never finish. Its frontier still moves with each round. |

@@ -13,7 +13,7 @@ import (
 func (p *Partition) stopOutrun(now time.Duration) {
 	log, limit := &p.log, p.tailLimit()
 	for _, s := range slices.Backward(log.readers) {
-		waits := s.Waits() || s.Forwarding() && (s.comparesRows() || s.feed.hasPendingRows())
+		waits := s.Waits() || s.Forwarding() && (s.ComparesRows() || s.feed.hasPendingRows())
 		if oldest := s.cursor.Unacknowledged; waits && log.SizeFrom(oldest).Memory > limit || p.isTooOld(now, oldest) {
 			s.leaveLog(outrunByLog)
 		}

@@ -66,7 +66,7 @@ func (s *Sender) rejoin(now time.Duration, request *wire.Subscribe) bool {
 // lacksOnlyBlocks reports whether the receiver has been sent all of this copy's rows, but for dense layers and the rest of the log.
 func (s *Sender) lacksOnlyBlocks() bool {
 	f := s.feed
-	knowsAll := !s.comparesRows() && !f.damaged() && !s.BelowHorizon()
+	knowsAll := !s.ComparesRows() && !f.damaged() && !s.BelowHorizon()
 	// No feed is told of the rows that an override restamps.
 	sentAll := len(s.outbox) == 0 && !f.hasPendingRows() && f.partition.Rows.Frontier >= f.partition.restampedTo
 	return s.Forwarding() && knowsAll && sentAll

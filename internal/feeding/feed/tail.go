@@ -178,7 +178,7 @@ func (s *Sender) maybeEndTail(now time.Duration) {
 	p := s.feed.partition
 	s.heldUpTo = frontier.NewFloor(p.log.Frontier(&s.cursor.Cursor, p.Rows.Frontier))
 	// Once a block has failed, the comparison is likely to find more bases missing.
-	lacksBases := s.feed.hasPendingRows() || s.comparesRows() && s.backoff > 0
+	lacksBases := s.feed.hasPendingRows() || s.ComparesRows() && s.backoff > 0
 	if now >= s.retryAt && !lacksBases && !s.cursor.failed {
 		s.forwarding, s.cursor.beganAt = forwarding, now
 	}

@@ -13,15 +13,16 @@ const longestSilence = 2 * time.Second
 
 // CatchingUp reports whether the session has work that must wait for its turn: raw rows, or a comparison of all rows.
 func (s *Sender) CatchingUp() bool {
-	return s.followsLog() && s.state != Checking && (s.forwarding != forwarding || s.comparesRows())
+	return s.followsLog() && s.state != Checking && (s.forwarding != forwarding || s.ComparesRows())
 }
 
 // Sweeping reports whether that work goes through all keys.
 func (s *Sender) Sweeping() bool {
-	return s.CatchingUp() && (!s.readsLog() || s.round != nil || s.comparesRows())
+	return s.CatchingUp() && (!s.readsLog() || s.round != nil || s.ComparesRows())
 }
 
-func (s *Sender) comparesRows() bool { return s.Comparing() && !s.positioned }
+// ComparesRows reports whether the session is in a fill, or in an opening comparison of more than its dense layers.
+func (s *Sender) ComparesRows() bool { return s.Comparing() && !s.positioned }
 
 // Waits reports whether the session has nothing to do for a new block, since its last turn had to yield.
 func (s *Sender) Waits() bool { return s.pace.Yields && s.CatchingUp() && !s.Forwarding() }

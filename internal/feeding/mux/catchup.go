@@ -47,8 +47,10 @@ const (
 	Forwarding
 	// Trailing: it sends the rows of the latest blocks raw.
 	Trailing
-	// Sweeping: it goes through all its keys, in a fill, a round or a comparison, or is waiting to.
+	// Sweeping: it goes through its keys for the rows that have changed, or is waiting to.
 	Sweeping
+	// Filling: it reads all its rows, in a fill or a comparison, or is waiting to.
+	Filling
 )
 
 // SetStanding records the session's standing. Call it when the session opens, and at the end of each turn.
@@ -71,8 +73,18 @@ func (s *Stream) setStanding(standing Standing) {
 	case !listed:
 		c.behind = append(c.behind, s)
 	}
-	c.options.Ration.setWaiting(c.framedAt, c, c.options.Serving && len(c.behind) > 0)
+	c.options.Ration.setWaiting(c.framedAt, c, c.options.Serving && len(c.behind) > 0, s.rank())
 	c.resumeYielded(c.framedAt)
+}
+
+func (s *Stream) rank() rank {
+	switch {
+	case s.conn.options.Sibling:
+		return siblingRank
+	case s.standing == Filling:
+		return fillingRank
+	}
+	return servingRank
 }
 
 // Worked says how many rows the session has just looked at in catching up.
@@ -93,15 +105,18 @@ func (s *Stream) GoToTheBack() {
 // mayCatchUp yields the streams that may use their next turns for that. The connection's lock is held.
 func (c *Conn) mayCatchUp(now time.Duration) iter.Seq[*Stream] {
 	return func(yield func(*Stream) bool) {
-		if len(c.behind) == 0 || !c.options.Ration.admits(now, c) {
+		if len(c.behind) == 0 {
 			return
 		}
-		sweeps := 0
+		// One that is only trailing would soon need a round if it waited, so it needs a place only while CPU is short.
+		admitted, sweeps := c.options.Ration.admits(now, c), 0
 		for _, s := range c.behind {
-			if s.standing == Sweeping {
+			may := admitted || !c.options.Ration.isStrained(now)
+			if s.standing >= Sweeping {
 				sweeps++
+				may = admitted && sweeps <= mostSweeps
 			}
-			if (s.standing != Sweeping || sweeps <= mostSweeps) && !yield(s) {
+			if may && !yield(s) {
 				return
 			}
 		}
@@ -117,7 +132,7 @@ func (s *Stream) ration(turn *Turn) {
 		}
 	}
 	// On a narrow connection a usual turn could take seconds. The tail would grow meanwhile, and the receiver would take us for silent.
-	if s.standing == Sweeping && turn.Pace.Narrow {
+	if s.standing >= Sweeping && turn.Pace.Narrow {
 		turn.Pace.Bytes = min(turn.Pace.Bytes, max(int(s.conn.meter.Read(turn.Now).Sent*catchUpTurnTime.Seconds()), tinyTurnBytes/4))
 		s.conn.frameEnded = s.conn.frameEnded || !s.yielded
 	}
@@ -142,7 +157,7 @@ func (s *Stream) wait() uint64 {
 	switch s.standing {
 	case Forwarding, Trailing:
 		return forwardingWait
-	case Sweeping:
+	case Sweeping, Filling:
 		return sweepingWait
 	}
 	return evenWait >> s.late

@@ -29,10 +29,12 @@ func (s *sweep) Take(turn Turn, messages []*wire.Message) []*wire.Message {
 	return messages
 }
 
-func attachSweep(c *Conn, rows, inTurn int) *sweep {
+func attachSweep(c *Conn, rows, inTurn int) *sweep { return attachBehind(c, Sweeping, rows, inTurn) }
+
+func attachBehind(c *Conn, standing Standing, rows, inTurn int) *sweep {
 	s := &sweep{left: rows, inTurn: inTurn}
 	s.stream = c.Attach(partition.BaseModel.Copy(0), s)
-	s.stream.SetStanding(Sweeping)
+	s.stream.SetStanding(standing)
 	s.stream.RequestTurns(true, false)
 	return s
 }
@@ -49,11 +51,13 @@ type relay struct {
 const relayStep = 10 * time.Millisecond
 
 // addHost adds one that has so many rows to take, at some rate.
-func (r *relay) addHost(rows, perSecond int) *sweep {
+func (r *relay) addHost(rows, perSecond int) *sweep { return r.add(false, Sweeping, rows, perSecond) }
+
+func (r *relay) add(sibling bool, standing Standing, rows, perSecond int) *sweep {
 	c, _ := open(r.now)
-	c.options.Serving, c.options.Ration = true, &r.ration
+	c.options.Serving, c.options.Sibling, c.options.Ration = true, sibling, &r.ration
 	r.conns = append(r.conns, c)
-	return attachSweep(c, rows, perSecond/int(time.Second/relayStep))
+	return attachBehind(c, standing, rows, perSecond/int(time.Second/relayStep))
 }
 
 func (r *relay) run(length time.Duration) {
@@ -148,16 +152,24 @@ func TestAHostKeepsItsTurnBetweenTwoFills(t *testing.T) {
 	}
 }
 
-func TestASiblingGoesAheadOfTheHostsThatWait(t *testing.T) {
-	r := &relay{}
-	_, waiting := r.addHost(placeRate, placeRate), r.addHost(placeRate, placeRate)
-	r.run(relayStep)
-	c, _ := open(r.now)
-	c.options.Serving, c.options.Sibling, c.options.Ration = true, true, &r.ration
-	r.conns = append(r.conns, c)
-	sibling := attachSweep(c, placeRate, waiting.inTurn)
-	if r.run(1900 * time.Millisecond); sibling.turns < 80 || waiting.turns > 0 {
-		t.Errorf("the sibling had %d turns, and the host %d", sibling.turns, waiting.turns)
+// At the real size one fill takes minutes, and nineteen take longer than the bound.
+func TestFillsHoldUpNeitherASiblingNorAHostThatIsServing(t *testing.T) {
+	for _, behind := range []bool{false, true} {
+		for _, urgent := range []struct {
+			sibling  bool
+			standing Standing
+		}{{true, Filling}, {false, Sweeping}, {false, Trailing}} {
+			r := &relay{behind: behind}
+			first, second := r.add(false, Filling, 5*placeRate, placeRate), r.add(false, Filling, 5*placeRate, placeRate)
+			r.run(time.Second)
+			late := r.add(urgent.sibling, urgent.standing, placeRate, placeRate)
+			if r.run(1100 * time.Millisecond); late.left > 0 || second.turns > 0 {
+				t.Errorf("%+v has %d rows left, and the second fill had %d turns", urgent, late.left, second.turns)
+			}
+			if r.run(4 * time.Second); first.left > 0 {
+				t.Errorf("after %+v the first fill has %d rows left", urgent, first.left)
+			}
+		}
 	}
 }
 

@@ -7,14 +7,26 @@ import (
 	"time"
 )
 
-// A relay that falls behind takes every host with it, and a host that catches up late takes nobody. So a relay has a few
-// places for catching up, each worth about a core. Its connections inside the site get them in order of asking, its siblings
-// first, and keep them until they have caught up. Blocks, layers and Progress need no place.
+// A relay that falls behind takes every host with it, and a host that catches up late takes nobody. So a relay has a few places
+// for catching up, each worth about a core. Its connections inside the site get them by rank, and within a rank in order of asking.
+// Each keeps its place until it has caught up. Blocks, layers and Progress need no place.
 //
 // A receiver that takes its rows slowly costs little, so it takes up only a part of a place, and others go on beside it.
 // But while the relay's own intake is behind, that is the likelier reason for being slow, and each takes a whole place.
-//
-// One that may never catch up goes to the back of the line: after a round that was in vain, or after holding a whole place for long and slowly.
+
+// rank says how soon a connection gets a place. It waits for none that a later rank holds.
+type rank uint8
+
+const (
+	// siblingRank is another relay's, on which all hosts may come to depend.
+	siblingRank rank = iota
+	// servingRank is that of a host that lacks only recent changes. It is likely to be answering lookups, and soon done.
+	servingRank
+	// fillingRank is that of a host that is filled or compared, which may take minutes.
+	fillingRank
+	// lastRank is that of one that may never catch up: it has had a round in vain, or has held a whole place for long and slowly.
+	lastRank
+)
 
 const (
 	// intakeBehindFor is how long one sign that the intake is behind counts.
@@ -38,7 +50,7 @@ type Ration struct {
 	mu sync.Mutex
 	// more is how many places there are beyond the first.
 	more int
-	// line is the connections that have sessions behind. Other relays are first, and those that have been demoted last.
+	// line is the connections that have sessions behind. It is in order of rank.
 	line []*claim
 	// now is the latest time that any of them has given. One that cannot send knows only that of its last frame.
 	now time.Duration
@@ -46,8 +58,9 @@ type Ration struct {
 
 // claim is one connection's part in the line.
 type claim struct {
-	conn              *Conn
-	admitted, demoted bool
+	conn     *Conn
+	rank     rank
+	admitted bool
 	// away says that it has had no session behind since leftAt. An empty host asks for a few partitions at a time, so it keeps its turn for idlePlace.
 	away   bool
 	leftAt time.Duration
@@ -90,8 +103,8 @@ func (r *Ration) placeInLine(c *Conn) int {
 	return slices.IndexFunc(r.line, func(each *claim) bool { return each.conn == c })
 }
 
-// setWaiting says whether a connection has sessions that are behind.
-func (r *Ration) setWaiting(now time.Duration, c *Conn, waiting bool) {
+// setWaiting says whether a connection has sessions that are behind. Its rank counts only if it is not yet in the line.
+func (r *Ration) setWaiting(now time.Duration, c *Conn, waiting bool, rank rank) {
 	if r == nil {
 		return
 	}
@@ -100,10 +113,10 @@ func (r *Ration) setWaiting(now time.Duration, c *Conn, waiting bool) {
 	switch own := r.placeInLine(c); {
 	case waiting && own < 0:
 		end := len(r.line)
-		for end > 0 && (r.line[end-1].demoted || c.options.Sibling && !r.line[end-1].conn.options.Sibling) {
+		for end > 0 && r.line[end-1].rank > rank {
 			end--
 		}
-		r.line = slices.Insert(r.line, end, &claim{conn: c})
+		r.line = slices.Insert(r.line, end, &claim{conn: c, rank: rank})
 	case waiting:
 		r.line[own].away = false
 	case own >= 0 && !r.line[own].away:
@@ -126,7 +139,7 @@ func (r *Ration) demote(c *Conn) {
 
 func (r *Ration) moveToBack(place int) {
 	moved := r.line[place]
-	moved.admitted, moved.demoted = false, true
+	moved.admitted, moved.rank = false, lastRank
 	r.line = append(slices.Delete(r.line, place, place+1), moved)
 }
 
@@ -142,7 +155,7 @@ func (r *Ration) admits(now time.Duration, c *Conn) bool {
 	return own < 0 || r.line[own].admitted
 }
 
-// givePlaces admits connections from the front of the line while half a place is free. It takes a place back only while the node is strained.
+// givePlaces admits connections while half a place is free. It takes a place back only while the node is strained.
 func (r *Ration) givePlaces(now time.Duration) {
 	r.now = max(r.now, now)
 	now, strained := r.now, r.isStrained(r.now)
@@ -153,26 +166,29 @@ func (r *Ration) givePlaces(now time.Duration) {
 	if slow := slices.IndexFunc(r.line, func(each *claim) bool { return each.admitted && now-each.briskAt > longestSlowPlace }); slow >= 0 {
 		r.moveToBack(slow)
 	}
-	const enough = 0.5
 	free := float64(r.more + 1)
-	for _, each := range r.line {
-		// One that has been demoted gives way to any that is ahead of it.
-		if each.admitted && !each.demoted {
-			each.admitted = free >= enough || !strained
+	for first, end := 0, 0; first < len(r.line); first = end {
+		for end < len(r.line) && r.line[end].rank == r.line[first].rank {
+			end++
+		}
+		free = shareOut(now, r.line[first:end], free, strained)
+	}
+}
+
+// shareOut gives the places that are free to the claims of one rank, first to those that have one. It returns what is left.
+func shareOut(now time.Duration, claims []*claim, free float64, strained bool) float64 {
+	const enough = 0.5
+	for _, each := range claims {
+		each.admitted = each.admitted && (free >= enough || !strained)
+		free -= each.takes(now, strained)
+	}
+	for _, each := range claims {
+		if !each.admitted && !each.away && free >= enough {
+			each.admit(now)
 			free -= each.takes(now, strained)
 		}
 	}
-	for _, each := range r.line {
-		switch {
-		case each.away || each.admitted && !each.demoted:
-			continue
-		case free < enough:
-			each.admitted = each.admitted && !strained
-		case !each.admitted:
-			each.admit(now)
-		}
-		free -= each.takes(now, strained)
-	}
+	return free
 }
 
 // takes returns the part of a place that the connection takes up.

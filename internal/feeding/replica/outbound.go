@@ -425,6 +425,8 @@ func (out *Outbound) noteReplay(turn mux.Turn) {
 
 func (out *Outbound) standing() mux.Standing {
 	switch {
+	case out.Sender.CatchingUp() && out.Sender.ComparesRows():
+		return mux.Filling
 	case out.Sender.Sweeping():
 		return mux.Sweeping
 	case out.Sender.CatchingUp():
