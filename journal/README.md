@@ -145,6 +145,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A host applies a row in one pass, from bit planes](a-row-in-one-pass.md)
 - [What a host spends on a row](what-a-host-spends.md)
 - [What a relay spends on a row](what-a-relay-spends.md)
+- [A beat that goes by the load](a-beat-that-goes-by-the-load.md)
 - [Catching up under load](catching-up-under-load.md)
 - [Ten gigabits take many connections, not lanes](filling-ten-gigabits.md)
 - [A lookup reads all its partitions together](the-cost-of-a-lookup.md)

@@ -93,7 +93,7 @@ type Conn struct {
 	frameEnded bool
 	// restUntil is for RestUntil. No rest begins before restlessUntil.
 	restUntil, restlessUntil time.Duration
-	// width is for isNarrow.
+	// width is for isNarrow, and for the length of a rest.
 	width width
 
 	mu sync.Mutex

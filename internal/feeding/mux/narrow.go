@@ -30,9 +30,9 @@ func easedBytes(message *wire.Message) int {
 
 // width is what a connection has lately shown that it can carry.
 type width struct {
-	// bytes have been sent since the second began.
-	began time.Duration
-	bytes int
+	// bytes have been sent since the second began, and earlierBytes in the second before.
+	began               time.Duration
+	bytes, earlierBytes int
 	// backlogUntil and fastUntil are when the last backlog, and the last second at narrowRate, will be forgotten.
 	backlogUntil, fastUntil time.Duration
 }
@@ -40,12 +40,15 @@ type width struct {
 // count takes in a frame.
 func (w *width) count(now time.Duration, bytes int) {
 	if now-w.began >= time.Second {
-		w.began, w.bytes = now, 0
+		w.began, w.bytes, w.earlierBytes = now, 0, w.bytes
 	}
 	if w.bytes += bytes; w.bytes >= narrowRate {
 		w.fastUntil = now + remembered
 	}
 }
+
+// rate returns the bytes of this second or the one before, whichever had more.
+func (w *width) rate() int { return max(w.bytes, w.earlierBytes) }
 
 // isNarrow reports whether the connection has lately had a backlog, and has not lately been fast. It needs the connection's lock.
 // A receiver that has only paused leaves a backlog too, and must catch up from the form that is cheap to decode.

@@ -12,10 +12,15 @@ import (
 // Between sites that also makes blocks larger, for every node of the shard. A longer beat gains little more,
 // and lookups wait while a block is written. Inside a site it only gathers blocks, so it can be longer.
 // Together the two add half their length to a row's mean age. See journal/what-a-relay-spends.md.
+//
+// The beat inside a site saves only CPU, which a relay that carries little does not lack. So it grows with
+// the connection's rate, and is whole long before a relay is busy. See journal/a-beat-that-goes-by-the-load.md.
 const (
-	longestBeat      = 20 * time.Millisecond
-	longestLocalBeat = 40 * time.Millisecond
-	beatsPerTarget   = 200
+	longestBeat                         = 20 * time.Millisecond
+	shortestLocalBeat, longestLocalBeat = 4 * time.Millisecond, 40 * time.Millisecond
+	// wholeBeatRate is in bytes a second, and is about a twentieth of a shard's full rate.
+	wholeBeatRate  = 4e6
+	beatsPerTarget = 200
 	// An opening comparison is many round trips, and each would wait. So there is no rest for so many beats after a step of one.
 	restlessBeats = 4
 )
@@ -28,7 +33,7 @@ func (c *Conn) RestUntil() time.Duration { return c.restUntil }
 func (c *Conn) noteForRest(now time.Duration, message *wire.Message) {
 	beat := min(longestBeat, c.options.Target/beatsPerTarget)
 	if c.options.Serving {
-		beat = min(longestLocalBeat, c.options.Target/beatsPerTarget)
+		beat = min(localBeat(c.width.rate()), c.options.Target/beatsPerTarget)
 	}
 	switch {
 	case message.GetDigests() != nil:
@@ -40,4 +45,8 @@ func (c *Conn) noteForRest(now time.Duration, message *wire.Message) {
 	case message.GetForwarded() != nil, message.GetRows() != nil && !c.options.Serving:
 		c.restUntil = now + beat
 	}
+}
+
+func localBeat(bytesPerSecond int) time.Duration {
+	return max(longestLocalBeat*time.Duration(min(bytesPerSecond, wholeBeatRate))/wholeBeatRate, shortestLocalBeat)
 }

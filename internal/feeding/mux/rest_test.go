@@ -31,6 +31,7 @@ func TestForwardedBlocksGatherForABeatUnlessASessionIsOpening(t *testing.T) {
 	opening := &wire.Message{Body: &wire.Message_Digests{Digests: &wire.Digests{}}}
 	audit := &wire.Message{Body: &wire.Message_Digests{Digests: &wire.Digests{Scope: &wire.Scope{Values: true}}}}
 	c := New(0, Options{Target: time.Minute, Serving: true}, &quietEndpoint{}, func() {})
+	c.endFrame(0, 80e6, false)
 	for _, step := range []struct {
 		now     time.Duration
 		message *wire.Message
@@ -41,6 +42,24 @@ func TestForwardedBlocksGatherForABeatUnlessASessionIsOpening(t *testing.T) {
 	} {
 		if c.noteForRest(step.now, step.message); c.RestUntil() != step.want {
 			t.Errorf("after %v at %v it rests until %v, and should until %v", step.message, step.now, c.RestUntil(), step.want)
+		}
+	}
+}
+
+func TestTheBeatInsideASiteGoesByWhatTheConnectionCarries(t *testing.T) {
+	const ms = time.Millisecond
+	block := &wire.Message{Body: &wire.Message_Forwarded{Forwarded: &wire.Forwarded{}}}
+	c := New(0, Options{Target: time.Minute, Serving: true}, &quietEndpoint{}, func() {})
+	now := time.Duration(0)
+	for _, spell := range []struct {
+		bytesPerSecond int
+		want           time.Duration
+	}{{100e3, 4 * ms}, {2e6, 20 * ms}, {80e6, 40 * ms}, {100e3, 4 * ms}} {
+		for end := now + 3*time.Second; now < end; now += 10 * ms {
+			c.endFrame(now, spell.bytesPerSecond/100, false)
+			if c.noteForRest(now, block); end-now < time.Second && c.RestUntil()-now != spell.want {
+				t.Fatalf("at %d bytes a second it rests for %v, and should for %v", spell.bytesPerSecond, c.RestUntil()-now, spell.want)
+			}
 		}
 	}
 }
