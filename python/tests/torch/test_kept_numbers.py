@@ -2,9 +2,11 @@
 
 import contextlib
 import copy
+import cProfile
 import functools
 import logging
 import math
+import sys
 import time
 import types
 
@@ -195,7 +197,9 @@ def scales_in_python_and_watches_its_latency(model, x):
     return scales_and_watches_its_latency(model, x * math.exp(model.bias.item()))
 
 
-AT_LARGE = pytest.mark.xfail(strict=True, raises=ValueError, reason="a cache of the weight is kept in the same way")
+AT_LARGE = pytest.mark.xfail(
+    strict=True, raises=ValueError, reason="1257: a cache of the weight is kept in the same way"
+)
 
 
 @pytest.mark.parametrize("mode", [contextlib.nullcontext, torch.inference_mode])
@@ -371,7 +375,7 @@ def test_a_mask_is_served_though_a_scale_was_used_up_and_the_scores_were_checked
     assert torch.equal(ranker(checks_and_scores, X), trained(score, X))
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="a tensor of that number is made in the same way")
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="1257: a tensor of that number is made in the same way")
 def test_a_mask_is_served_though_a_score_was_logged_before_it(ranker, retrain):
     kept = []
 
@@ -388,9 +392,6 @@ def test_a_mask_is_served_though_a_score_was_logged_before_it(ranker, retrain):
     assert torch.equal(ranker(score, X), trained(score, X))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="nothing shows where a number in self has come from"
-)
 def test_a_cache_of_a_number_that_an_earlier_call_has_taken_raises(ranker, retrain):
     kept = []
 
@@ -421,7 +422,7 @@ def test_logs_settings_and_caches_that_end_with_their_weights_are_served(ranker,
             assert torch.equal(ranker(score, X), trained(score, X))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a window of scores is kept in the same way")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="1247: a window of scores is kept in the same way")
 def test_a_cache_of_numbers_that_come_from_an_input_too_raises(ranker, retrain):
     kept = {}
 
@@ -437,7 +438,6 @@ def test_a_cache_of_numbers_that_come_from_an_input_too_raises(ranker, retrain):
         ranker(score, X)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a setting changes in the same way")
 def test_a_cache_of_numbers_that_an_untraced_call_has_filled_raises(ranker, retrain):
     kept = []
 
@@ -454,7 +454,6 @@ def test_a_cache_of_numbers_that_an_untraced_call_has_filled_raises(ranker, retr
         ranker(score, X)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Python has one object for each small integer")
 def test_a_cache_of_small_integers_raises(ranker, retrain):
     kept = []
 
@@ -470,7 +469,6 @@ def test_a_cache_of_small_integers_raises(ranker, retrain):
         ranker(score, X)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a histogram is called in the same way")
 def test_a_cache_in_an_object_that_is_only_called_for_its_effects_raises(ranker, retrain):
     class Scaler:
         scale = None
@@ -493,13 +491,85 @@ def test_a_cache_in_an_object_that_is_only_called_for_its_effects_raises(ranker,
         ranker(score, X.clone())
 
 
-def test_a_search_ends_at_the_first_code_that_computes_names(monkeypatch):
-    """Such code is often a framework's, and leads to most of the process."""
+def left_open(reason):
+    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=f"1247: {reason}")
 
-    def computing(name):
-        return globals()[name]
 
-    followed, real = [], closures._referents
-    monkeypatch.setattr(closures, "_referents", lambda value: followed.append(value) or real(value))
-    assert closures.within_reach([computing]) is None
-    assert followed == [[computing]]
+def keeps_a_list(model, kept, _):
+    kept.setdefault(0, model.weight.tolist())
+
+
+def keeps_what_self_has(model, kept, _):
+    model.scale = model.bias.item()
+    kept.setdefault(0, model.scale)
+
+
+def keeps_a_flag(model, kept, _):
+    kept.setdefault(0, bool(model.bias > 0))
+
+
+def keeps_in_a_later_call(model, kept, label):
+    if label == "later":
+        kept.setdefault(0, model.bias.item())
+
+
+@contextlib.contextmanager
+def under_a_profile_function():
+    sys.setprofile(lambda *_: None)
+    try:
+        yield
+    finally:
+        sys.setprofile(None)
+
+
+@pytest.mark.parametrize(
+    ("fill", "profiler"),
+    [
+        (keeps_a_list, cProfile.Profile),
+        (keeps_what_self_has, contextlib.nullcontext),
+        pytest.param(keeps_a_list, under_a_profile_function, marks=left_open("it cannot be put back")),
+        pytest.param(
+            keeps_a_flag, contextlib.nullcontext, marks=left_open("a note that a log was written is the same")
+        ),
+        pytest.param(keeps_in_a_later_call, contextlib.nullcontext, marks=left_open("a setting changes in that way")),
+    ],
+)
+def test_a_cache_that_another_function_fills_raises(ranker, retrain, fill, profiler):
+    kept = {}
+
+    def score(model, label):
+        fill(model, kept, label)
+        return kept.get(0)
+
+    with profiler():
+        for label in "first", "later":
+            ranker(score, label)
+    retrain()
+    ranker.refresh()
+    with pytest.raises(ValueError, match=REFUSAL):
+        ranker(score, "first")
+
+
+BY_NAME = {}
+
+
+def test_a_cache_that_is_reached_by_a_computed_name_raises(ranker, retrain):
+    def score(model, x):
+        return x * globals()["by_name".upper()].setdefault(0, model.bias.item())
+
+    ranker(score, X)
+    retrain()
+    ranker.refresh()
+    with pytest.raises(ValueError, match=REFUSAL):
+        ranker(score, X)
+
+
+def test_a_search_does_not_go_through_a_framework():
+    """An assert leads into pytest, and from there to most of the process."""
+
+    def asserting(name):
+        assert globals()[name]
+
+    functions = [each for each in closures.within_reach([Model(), asserting]) if type(each) is types.FunctionType]
+    assert asserting in functions
+    assert len(functions) < 500

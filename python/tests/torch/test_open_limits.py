@@ -110,7 +110,6 @@ def test_a_refresh_does_not_copy_a_vocabulary_entry_by_entry(publisher, reader, 
     assert Name.copies == 0
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="PyTorch cannot copy such a module")
 @pytest.mark.filterwarnings("ignore:.*weight_norm")
 def test_a_tower_under_the_old_weight_norm_is_served(publisher, reader, eventually):
     trained, model = (nn.utils.weight_norm(nn.Linear(8, 1)) for _ in range(2))

@@ -91,6 +91,48 @@ def test_a_call_that_ends_past_the_bound_raises(reader, serve, ranker_of, eventu
     eventually(lambda: bool((ranker() == 1).all()))
 
 
+ROWS_OUTSIDE = []
+
+
+class CachesRowsOutside(Retriever):
+    def forward(self):
+        if not ROWS_OUTSIDE:
+            ROWS_OUTSIDE.append(self.items(torch.arange(3)))
+        return ROWS_OUTSIDE[0] + 0
+
+
+def test_rows_that_are_cached_outside_the_model_do_not_pass_for_a_mask(reader, serve, ranker_of, eventually):
+    serve(1)
+    ranker = ranker_of(CachesRowsOutside(reader, 3, with_tower=False))
+    eventually(lambda: ranker() is not None)
+    eventually(ranker.refresh)
+    with pytest.raises(ValueError, match="a tensor outside the model"):
+        ranker()
+
+
+MASKS = {}
+
+
+class Masks(Retriever):
+    def forward(self, ids):
+        rows = self.items(ids)
+        if len(ids) not in MASKS:
+            MASKS[len(ids)] = torch.ones(len(ids), len(ids)).tril()
+        return MASKS[len(ids)] @ rows
+
+
+def test_a_mask_that_follows_a_lookup_costs_no_lasting_trace(reader, serve, ranker_of, eventually, monkeypatch):
+    serve(1)
+    ranker = ranker_of(Masks(reader, 3, with_tower=False))
+    # A refresh would bring a traced call, so none may come, however slow the machine is.
+    monkeypatch.setattr(freshet.torch.Ranker, "refresh", lambda _: None)
+    monkeypatch.setattr("freshet.torch.freshness.Freshness.check", lambda _: None)
+    for _ in range(2):
+        eventually(lambda: ranker(torch.arange(3)) is not None)
+    monkeypatch.delattr(freshet.torch.Ranker, "_call_traced")
+    eventually(lambda: ranker(torch.arange(3))[:, 0].tolist() == [1, 2, 3])
+
+
 def test_an_unchanged_tower_takes_a_shorter_lifetime(reader, ranker_of, monkeypatch):
     """That is how a ranker hears of a bound that has been lowered."""
     model = nn.Sequential()

@@ -4,6 +4,8 @@ import contextlib
 import copy
 import functools
 import gc
+import importlib
+import sys
 import threading
 import types
 from concurrent.futures import ThreadPoolExecutor
@@ -11,10 +13,12 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import torch
 from torch import nn
+from torch._dynamo import eval_frame
 from torch.utils.flop_counter import FlopCounterMode
 
 import freshet.torch
 from freshet.local import Cluster
+from freshet.torch import tracing
 
 X = torch.randn(3, 5, 4, generator=torch.Generator().manual_seed(0))
 REPLACED = "that the Ranker has replaced"
@@ -138,6 +142,18 @@ def opaque(graph, _):
     return run
 
 
+@pytest.fixture(params=["with its switch", "as PyTorch 2.11"])
+def any_pytorch(request, monkeypatch):
+    """That version cannot run compiled functions as they are written on one thread alone."""
+    if request.param == "as PyTorch 2.11":
+        monkeypatch.setattr(eval_frame, "_callback_from_stance", eval_frame._callback_from_stance)
+        monkeypatch.setattr(tracing, "_uncompiled", functools.cache(tracing._uncompiled.__wrapped__))
+        with monkeypatch.context() as meanwhile:
+            meanwhile.delattr(eval_frame, "_use_eager_on_nested_compile", raising=False)
+            tracing._uncompiled()
+
+
+@pytest.mark.usefixtures("any_pytorch")
 @pytest.mark.parametrize("fullgraph", [False, True])
 def test_a_read_inside_a_function_that_the_model_compiles_raises(reader, publish, fullgraph):
     score = torch.compile(lambda weight: (X * weight).sum(-1), backend=opaque, fullgraph=fullgraph)
@@ -270,6 +286,7 @@ def test_calls_beside_refreshes_never_raise(reader, publish):
 
 
 @pytest.mark.filterwarnings("ignore")
+@pytest.mark.usefixtures("any_pytorch")
 def test_a_traced_call_may_compile_and_use_any_kind_of_tensor(reader, publish):
     from torch.nn.attention.flex_attention import flex_attention
 
@@ -728,7 +745,6 @@ def test_a_mask_in_a_variable_whose_length_comes_from_the_values_of_an_input_is_
         assert torch.equal(ranker(score, torch.tensor(4)), trained(score, 4))
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="nothing shows what an untraced call has made a tensor from")
 def test_a_mask_that_only_an_untraced_call_has_made_is_served(reader, publish):
     def score(model, length):
         return in_a_dict(X[0, :length]) @ model.layer(X[0, :length]) if length else None
@@ -742,3 +758,121 @@ def test_a_mask_that_only_an_untraced_call_has_made_is_served(reader, publish):
         trained = publish(Scoring())
         ranker.refresh()
         assert torch.equal(ranker(score, torch.tensor(4)), trained(score, 4))
+
+
+def test_a_mask_in_an_attribute_of_a_global_object_is_served(reader, publish):
+    kept = types.SimpleNamespace(by_length={})
+
+    def score(model, x):
+        return kept.by_length.setdefault(len(x), causal(len(x))) @ model.layer(x)
+
+    publish(Scoring())
+    ranker = ranker_of(reader, Scoring())
+    with torch.no_grad():
+        for length in 5, 4:
+            ranker(score, X[0, :length])
+        trained = publish(Scoring())
+        ranker.refresh()
+        assert torch.equal(ranker(score, X[0, :4]), trained(score, X[0, :4]))
+
+
+@pytest.mark.parametrize("is_decorated", [False, True])
+def test_a_traced_call_may_follow_a_call_that_is_still_under_autocast(reader, publish, is_decorated):
+    """All threads share autocast's casts of the weights, until any of them leaves it."""
+    has_cast, may_end = threading.Event(), threading.Event()
+
+    def score(model, waits=False):
+        scores = model.layer(X).detach()
+        if waits:
+            has_cast.set()
+            may_end.wait()
+        return scores
+
+    def call(*arguments):
+        with torch.autocast("cpu"):
+            return ranker(score, *arguments)
+
+    def casts_outside():
+        with torch.autocast("cpu"):
+            score(ranker.model, waits=True)
+
+    score = torch.autocast("cpu")(score) if is_decorated else score
+    trained, ranker = publish(Scoring()), ranker_of(reader, Scoring())
+    call()
+    ranker.refresh()
+    with ThreadPoolExecutor(1) as threads:
+        other = threads.submit(casts_outside)
+        try:
+            has_cast.wait()
+            # Leaving autocast would empty its cache, but a running call keeps the casts that it is using.
+            with torch.autocast("cpu"):
+                in_use = ranker.model.layer(X.clone().requires_grad_())
+                assert torch.equal(call(), trained.layer(X))
+            del in_use
+        finally:
+            may_end.set()
+        other.result()
+
+
+INSTALLED = """
+import torch
+
+KEPT = {}
+
+
+class Layer(torch.nn.Linear):
+    def forward(self, x, is_rare=False):
+        if is_rare and not KEPT:
+            KEPT["items"] = super().forward(torch.ones(4)).detach()
+        return super().forward(x) * (KEPT["items"] if is_rare else 1)
+
+    def setting(self, name):
+        return globals()[name]
+"""
+
+
+def test_an_installed_layer_that_computes_names_is_not_traced_and_its_cache_raises(
+    reader, publish, traced, tmp_path, monkeypatch
+):
+    def score(model, is_rare):
+        return model.layer(X, is_rare).detach()
+
+    (tmp_path / "site-packages").mkdir()
+    (tmp_path / "site-packages/installed.py").write_text(INSTALLED)
+    monkeypatch.syspath_prepend(tmp_path / "site-packages")
+    monkeypatch.setitem(sys.modules, "installed", importlib.import_module("installed"))
+    publish(Scoring())
+    model = Scoring()
+    model.layer = sys.modules["installed"].Layer(4, 1)
+    ranker = ranker_of(reader, model)
+    for is_rare in False, True:
+        ranker(score, is_rare)
+    assert len(traced) == 1
+    publish(Scoring())
+    ranker.refresh()
+    ranker(score, False)
+    with pytest.raises(ValueError, match=REPLACED):
+        ranker(score, True)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="1247: only a traced call would show it")
+@pytest.mark.parametrize("place", ["a library", "an argument"])
+def test_a_cache_that_no_search_reaches_raises(reader, publish, monkeypatch, place):
+    def score(model, given, step):
+        kept = contextlib.kept if place == "a library" else given
+        if step == "fill":
+            kept.copy_(model.layer.weight)
+        return X @ kept.T if step == "read" else None
+
+    monkeypatch.setattr(contextlib, "kept", torch.zeros(1, 4), raising=False)
+    publish(Scoring())
+    ranker, given = ranker_of(reader, Scoring()), torch.zeros(1, 4)
+    with torch.no_grad():
+        for step in "wait", "wait", "fill":
+            ranker(score, given, step)
+        publish(Scoring())
+        ranker.refresh()
+        for _ in range(2):
+            ranker(score, given, "wait")
+        with pytest.raises(ValueError, match=REPLACED):
+            ranker(score, given, "read")

@@ -19,14 +19,16 @@ import itertools
 import sys
 import types
 import weakref
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import Any
 
 import torch
 from torch import nn
+from torch.nn.utils.weight_norm import WeightNorm
 
-from freshet.torch.tracing import addresses
+from freshet.torch.storages import addresses
 
+ATTRIBUTES = ("LOAD_ATTR", "LOAD_METHOD")
 _CODE = (type, types.ModuleType, types.FunctionType, types.BuiltinFunctionType, types.FrameType)
 _HOLDERS = (dict, list, tuple, set, frozenset, types.MappingProxyType, types.MethodType, types.CellType)
 #: Their objects hold only what the user has put in them, as a deque, a cached function or a threading.local does.
@@ -38,17 +40,47 @@ _LIBRARIES = sys.stdlib_module_names | {"fbgemm_gpu", "freshet", "numpy", "torch
 _COMPUTED_NAMES = {"globals", "eval", "exec", "__import__", "import_module", "__globals__", "_getframe"}
 
 
-def within_reach(roots: Iterable[object], without: Iterable[object] = ()) -> list[Any] | None:
-    """All that the objects or their code can reach, other than through those in without.
+def within_reach(roots: Sequence[object], without: Iterable[object] = ()) -> list[Any]:
+    """All that the objects or their code can reach, other than through those in without. The first is the model."""
 
-    It returns None as soon as the code could reach more. Going on could lead through a whole framework, for minutes.
-    """
-    found = []
-    for value in _reachable(list(roots), {id(each): each for each in without}, _referents_in_libraries_too):
-        if type(value) is types.FunctionType and _computes_names(value):
-            return None
-        found.append(value)
-    return found
+    def referents(value: Any) -> Iterable[object]:
+        if type(value) is types.FunctionType and is_users(value, roots[0]) and computes_names(value):
+            named = [each for name, each in value.__globals__.copy().items() if name[:2] != "__" and not callable(each)]
+            return [*named, *_referents(value)]
+        if issubclass(type(value), (type, types.FunctionType, types.ModuleType, types.FrameType)):
+            return _referents_short_of_frameworks(value, roots[0])
+        # A queue or a tensor of a subclass can hold a cache as well as a dict can.
+        return (
+            [] if str(type(value).__module__).startswith("freshet.") else _referents(value) or gc.get_referents(value)
+        )
+
+    return list(_reachable(list(roots), {id(each): each for each in without}, referents))
+
+
+def _referents_short_of_frameworks(value: Any, model: object) -> Iterable[object]:
+    """Of installed packages it follows layers and functions, each within its own file. More would take minutes."""
+
+    def is_near(other: Any) -> bool:
+        is_code = issubclass(type(other), (type, types.FunctionType))
+        return other.__module__ == value.__module__ if is_code else is_library(type(other).__module__)
+
+    if issubclass(type(value), type):
+        return _referents(value) if nn.Module in value.__mro__ or is_users(value, model) else []
+    is_installed = type(value) is types.FunctionType and not is_users(value, model)
+    return filter(is_near, _referents(value)) if is_installed else _referents(value)
+
+
+def is_users(code: Any, model: object) -> bool:
+    """Whether a function or a class is from the program's own files, or from the package of the model's class."""
+    module = str(code.__globals__.get("__name__") if type(code) is types.FunctionType else code.__module__)
+    file = str(getattr(sys.modules.get(module), "__dict__", {}).get("__file__"))
+    is_installed = "site-packages" in file or "dist-packages" in file
+    is_the_models = module.partition(".")[0] == type(model).__module__.partition(".")[0]
+    return not is_library(module) and (is_the_models or not is_installed)
+
+
+def users_functions(objects: Iterable[object], model: object) -> list[types.FunctionType]:
+    return [each for each in objects if type(each) is types.FunctionType and is_users(each, model)]
 
 
 def data_of(owners: Iterable[object], without: Iterable[object] = ()) -> Iterator[object]:
@@ -71,31 +103,26 @@ def _is_data(kind: type) -> bool:
     return not issubclass(kind, _CODE) and not str(kind.__module__).startswith("freshet.")
 
 
-def _referents_in_libraries_too(value: object) -> Iterable[object]:
-    """A queue or a tensor of a subclass can hold a cache as well as a dict can."""
-    is_data = not issubclass(type(value), (type, types.ModuleType, types.FunctionType, types.FrameType))
-    is_ours = str(type(value).__module__).startswith("freshet.")
-    return [] if is_ours else _referents(value) or (gc.get_referents(value) if is_data else [])
-
-
-def _computes_names(function: types.FunctionType) -> bool:
+def computes_names(function: types.FunctionType) -> bool:
     """That includes handing one of the user's modules to other code, as in getattr(module, name)."""
-    if is_library(function.__globals__.get("__name__")):
-        return False
-    codes = [function.__code__]
-    for code in codes:
-        codes += [constant for constant in code.co_consts if isinstance(constant, types.CodeType)]
-        for this, following in itertools.pairwise(instructions_of(code)):
-            attribute = following.argval if following.opname in ("LOAD_ATTR", "LOAD_METHOD") else "__dict__"
-            if attribute in _COMPUTED_NAMES - {"eval"}:
+    for this, following in itertools.pairwise(itertools.chain(*map(instructions_of, codes_in(function.__code__)))):
+        attribute = following.argval if following.opname in ATTRIBUTES else "__dict__"
+        if attribute in _COMPUTED_NAMES - {"eval"}:
+            return True
+        if this.opname == "LOAD_GLOBAL":
+            named = function.__globals__.get(this.argval)
+            is_own = type(named) is types.ModuleType and not is_library(named.__name__)
+            is_registry = named is sys and attribute == "modules"
+            if this.argval in _COMPUTED_NAMES or is_registry or (is_own and attribute == "__dict__"):
                 return True
-            if this.opname == "LOAD_GLOBAL":
-                named = function.__globals__.get(this.argval)
-                is_users = type(named) is types.ModuleType and not is_library(named.__name__)
-                is_registry = named is sys and attribute == "modules"
-                if this.argval in _COMPUTED_NAMES or is_registry or (is_users and attribute == "__dict__"):
-                    return True
     return False
+
+
+def codes_in(code: types.CodeType) -> Iterator[types.CodeType]:
+    yield code
+    for constant in code.co_consts:
+        if isinstance(constant, types.CodeType):
+            yield from codes_in(constant)
 
 
 @functools.lru_cache(maxsize=8192)
@@ -124,13 +151,18 @@ def attributes_viewing(tensors: Collection[torch.Tensor], model: nn.Module) -> I
 
 def _find_attributes(model: nn.Module, is_wanted: Callable[[object], bool]) -> Iterator[str]:
     seen: dict[int, object] = {id(part): part for part in model.modules()}
+    referents = functools.partial(_referents_short_of_frameworks, model=model)
     for path, part in model.named_modules():
         attributes = dict([*part._parameters.items(), *part._buffers.items()]) | vars(part)
         for name, value in [*attributes.items(), *class_attributes(type(part))]:
-            if f"{name}_orig" in part._parameters:
-                continue  # spectral_norm and pruning compute it again for each call.
-            if any(map(is_wanted, _reachable(value, seen, _referents))):
+            if not is_computed_for_each_call(part, name) and any(map(is_wanted, _reachable(value, seen, referents))):
                 yield f"{path}.{name}".lstrip(".")
+
+
+def is_computed_for_each_call(layer: nn.Module, name: str) -> bool:
+    """A hook does that under pruning, spectral_norm and the old weight_norm."""
+    hooks = layer._forward_pre_hooks.values()
+    return f"{name}_orig" in layer._parameters or any(type(each) is WeightNorm and each.name == name for each in hooks)
 
 
 def _reachable(
@@ -180,10 +212,7 @@ def globals_used(function: types.FunctionType) -> Iterator[object]:
     """What the function's code names as `tower`, or as `models.tower` where models was imported."""
     if is_library(function.__globals__.get("__name__")):
         return
-    pending = [function.__code__]
-    while pending:
-        code = pending.pop()
-        pending += [constant for constant in code.co_consts if isinstance(constant, types.CodeType)]
+    for code in codes_in(function.__code__):
         yield from _imports_used(code, function.__globals__.get("__package__"))
         named: object = None
         for instruction in instructions_of(code):
@@ -191,10 +220,11 @@ def globals_used(function: types.FunctionType) -> Iterator[object]:
                 named = function.__globals__.get(instruction.argval)
                 if instruction.argval == "globals":  # It may compute any name. A layer is caught as it is used.
                     yield from (each for each in list(function.__globals__.values()) if addresses(each))
-            elif instruction.opname in ("LOAD_ATTR", "LOAD_METHOD") and type(named) is types.ModuleType:
+            elif instruction.opname in ATTRIBUTES and type(named) is types.ModuleType:
                 named = None if is_library(named.__name__) else vars(named).get(instruction.argval)
             else:
                 named = None
+                continue
             yield named
 
 

@@ -7,6 +7,7 @@ Whole numbers, such as the ids of the best items, count too once a call has take
 A number that goes straight back into an operator does not count as taken. See operands.py.
 """
 
+import gc
 import threading
 from collections.abc import Hashable, Iterable
 
@@ -16,19 +17,20 @@ import xxhash
 #: Each object is kept, so that no other gets its id.
 Numbers = dict[Hashable, object]
 
-#: Python has one object for each of these, so their ids do not tell who has left them.
-_SHARED_INTEGERS = range(-5, 257)
-
 
 def numbers_in(objects: Iterable[object], *, whole: bool = True) -> Numbers:
-    """An array that has been written to gets another key."""
-    scalars, kinds = ((float, np.floating, np.integer), "fiub") if whole else ((float, np.floating), "f")
+    """A number is known by its id, and by each place that has it, since Python has one object for a small integer.
+
+    An array that has been written to gets another key.
+    """
+    scalars, kinds = ((float, np.floating, np.integer, int), "fiub") if whole else ((float, np.floating), "f")
     found: Numbers = {}
     for each in objects:
-        if issubclass(type(each), scalars) or (whole and type(each) is int and each not in _SHARED_INTEGERS):
-            found[id(each)] = each
-        elif type(each) is np.ndarray and each.dtype.kind in kinds:
+        if type(each) is np.ndarray and each.dtype.kind in kinds:
             found[id(each), xxhash.xxh3_64_intdigest(np.ascontiguousarray(each).data)] = each
+        for place, value in enumerate([each, *gc.get_referents(each)]):
+            if issubclass(type(value), scalars) and type(value) is not bool:
+                found[id(each), place, id(value)] = each, value
     return found
 
 

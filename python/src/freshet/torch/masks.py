@@ -1,35 +1,30 @@
 """Finds where a model's code may keep a mask or a table of positions, so that its making can be watched.
 
 An entry of functools.lru_cache can be made again at any time. A variable cannot, so the call that fills it must be
-traced, and that is most often a call whose inputs have new shapes. Nothing here decides what is trusted: a wrong guess
-costs a traced call or a refusal, and never a wrong answer.
+traced. That may be any call while the variable is empty, and later most often one whose inputs have new shapes.
+Nothing here decides what is trusted.
 """
 
-import contextlib
 import functools
 import gc
 import itertools
-import logging
-import types
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from typing import Any
 
 import torch
 
-from freshet.torch.closures import class_attributes, globals_used, instructions_of, is_library, values_of
-from freshet.torch.tracing import has_memory
+from freshet.torch.closures import values_of
+from freshet.torch.read_back import CACHED_FUNCTION, Variables
+from freshet.torch.storages import has_memory
 
-_CACHED_FUNCTION = type(functools.cache(len))
 _PLAIN = {int, float, bool, str, type(None), torch.dtype, torch.device, torch.Size}
 #: A model that has met so many shapes gets no more traced calls for new ones.
 _MOST_SHAPES = 4096
 
-_log = logging.getLogger("freshet")
-
 
 def cached_entries(objects: Iterable[object]) -> Iterator[tuple[list[torch.Tensor], Callable[[], object]]]:
     """For each entry of a cached function whose arguments are plain, its tensors and a way to compute it again."""
-    functions: list[Any] = [each for each in objects if type(each) is _CACHED_FUNCTION]
+    functions: list[Any] = [each for each in objects if type(each) is CACHED_FUNCTION]
     for function in functions:
         # A cache without a limit is a dict of results. One with a limit also lists each key just before its result.
         parts = gc.get_referents(function)
@@ -67,20 +62,23 @@ class Shapes:
         self.are_watched = False
         #: Whether a call has kept a mask after it took a number from an input. Equal shapes then say nothing.
         self.depend_on_values = False
+        #: Whether the code both writes and reads a variable that holds nothing yet. Any call may fill it.
+        self.has_empty_variable = False
         self._seen: set[Hashable] = set()
 
-    def note_dependence_on_values(self) -> None:
-        self.are_watched = self.depend_on_values = True
-        _log.warning(
-            "the ranker's calls are traced, and not compiled, because the model keeps a mask outside itself whose size "
-            "may come from the values of an input: keep it in self, or under functools.lru_cache"
+    def note_variables(self, variables: Variables, fixed: list[object]) -> None:
+        """A list or a dict that has numbers or strings is taken for settings."""
+        self.has_empty_variable = any(
+            _is_empty(each) and not any(each is listed for listed in fixed) for each in variables.read_and_written
         )
-
-    def note_code(self, objects: Iterable[object]) -> None:
-        self.are_watched = self.are_watched or any(map(_has_a_variable_to_fill, objects))
+        held = [*variables.only_read, *variables.only_written, *variables.read_and_written]
+        contents = [values_of(each) for each in held if issubclass(type(each), (dict, list))]
+        self.are_watched |= any({int, float, bool, str}.isdisjoint(map(type, each)) for each in contents)
+        self.are_watched |= self.has_empty_variable or any(map(tensors_in_result, variables.read_and_written))
 
     def are_new(self, args: object, kwargs: object) -> bool:
-        return self.depend_on_values or (len(self._seen) < _MOST_SHAPES and self.of(args, kwargs) not in self._seen)
+        is_any_new = self.depend_on_values or self.has_empty_variable
+        return is_any_new or (len(self._seen) < _MOST_SHAPES and self.of(args, kwargs) not in self._seen)
 
     def of(self, args: object, kwargs: object) -> Hashable:
         return _shapes_of((args, kwargs)) if self.are_watched else None
@@ -99,24 +97,5 @@ def _shapes_of(value: object, depth: int = 5) -> Hashable:
     return tuple([_shapes_of(each, depth - 1) for each in values_of(value)]) if depth else None
 
 
-def _has_a_variable_to_fill(code: object) -> bool:
-    if issubclass(type(code), type):
-        assert isinstance(code, type)
-        return any(_may_hold_masks(value) for name, value in class_attributes(code) if not name.startswith("__"))
-    if type(code) is not types.FunctionType or is_library(code.__globals__.get("__name__")):
-        return False
-    for this, following in itertools.pairwise(instructions_of(code.__code__)):
-        is_nonlocal = following.opname == "STORE_DEREF" and following.argval in code.__code__.co_freevars
-        is_of_a_global = following.opname == "STORE_ATTR" and this.opname == "LOAD_GLOBAL"
-        if following.opname == "STORE_GLOBAL" or is_nonlocal or is_of_a_global:
-            return True
-    named = [*globals_used(code), *(code.__defaults__ or ())]
-    for cell in code.__closure__ or ():
-        with contextlib.suppress(ValueError):  # It is empty.
-            named.append(cell.cell_contents)
-    return any(map(_may_hold_masks, named))
-
-
-def _may_hold_masks(value: object) -> bool:
-    """A list or a dict that has numbers or strings is taken for settings."""
-    return issubclass(type(value), (dict, list)) and {int, float, bool, str}.isdisjoint(map(type, values_of(value)))
+def _is_empty(value: object) -> bool:
+    return all(each is None for each in values_of(value) or ([] if issubclass(type(value), (dict, list)) else [value]))

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 import torch
 from torch import nn
 
+from freshet.torch.closures import is_computed_for_each_call
 from freshet.torch.exports import restore_constants
 from freshet.torch.stand_ins import ConnectedModule
 
@@ -34,12 +35,23 @@ def copy_model(model: nn.Module, own: Collection[torch.Tensor], fixed: Iterable[
     private = set(map(id, own))
     shared = {id(each): each for each in (*model.parameters(), *model.buffers(), *fixed) if id(each) not in private}
     memo: dict[int, object] = dict(shared)
-    with torch.inference_mode(False):
-        copied = copy.deepcopy(model, memo)
+    try:
+        with torch.inference_mode(False):
+            copied = copy.deepcopy(model, memo)
+    except TypeError as error:
+        raise ValueError(f"the model cannot be copied ({error}): list that object in fixed, to share it") from error
     restore_constants(copied, model)
     made = [value for key, value in memo.items() if key not in shared]
     modules = dict.fromkeys([*copied.modules(), *(value for value in made if isinstance(value, nn.Module))])
     return ModelCopy(copied, list(modules), [value for value in made if isinstance(value, torch.Tensor)])
+
+
+def drop_graphs(model: nn.Module) -> None:
+    """PyTorch copies no tensor that has a graph, and the graph would hold the weights that the model was built with."""
+    for part in model.modules():
+        for name, value in vars(part).items():
+            if isinstance(value, torch.Tensor) and is_computed_for_each_call(part, name):
+                vars(part)[name] = value.detach()
 
 
 def take_settings(model: nn.Module, serving: nn.Module) -> None:

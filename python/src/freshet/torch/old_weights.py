@@ -24,7 +24,8 @@ import torch
 from torch import nn
 
 from freshet.torch import calls
-from freshet.torch.tracing import Memory, Trace, has_memory
+from freshet.torch.storages import Memory, has_memory
+from freshet.torch.tracing import Trace
 
 #: After so many seconds of traced calls, the program is told why they are slower.
 _WARN_AFTER = 60.0
@@ -42,7 +43,8 @@ class OldWeights:
         self._events = object()
         #: What that was when a count last began which found none held.
         self._none_held_at = self._events
-        self._warn_at: float | None = None
+        #: When to say that calls are traced, if none is untraced until then.
+        self.warn_at: float | None = None
         self._guards: collections.deque[weakref.ref[_Guard]] = collections.deque()
         self._replaced: set[Memory] = set()
         #: All parameters and buffers that serve now, by id, and those of them that tables carry.
@@ -73,11 +75,9 @@ class OldWeights:
         """Returns a trace for a call of the weights that serve now, unless none is needed."""
         with self.lock:
             events, held = self._events, self._count()
-            if held:
-                self._warn_if_it_lasts()
-            else:
-                self._none_held_at, self._warn_at = events, None
-            return Trace(held, _memories(self._weights), _memories(self._serving.values())) if held or anyway else None
+            if not held:
+                self._none_held_at = events
+            return Trace(held, memories(self._weights), memories(self._serving.values())) if held or anyway else None
 
     def forget_freed(self) -> None:
         """Calls do this as they count. A Ranker that gets none would otherwise remember every refresh."""
@@ -87,21 +87,14 @@ class OldWeights:
     def trace_without_weights(self) -> Trace:
         """Returns a trace that raises at any weight, serving or replaced, and at any known result of one."""
         with self.lock:
-            return Trace([*self._replaced, *self._derived, *_memories(self._serving.values())], (), ())
+            return Trace([*self._replaced, *self._derived, *memories(self._serving.values())], (), ())
 
-    def end_trace(self, trace: Trace) -> None:
-        """Only what has outlived the call matters."""
-        trace.stop()
-        if kept := trace.kept():
-            with self.lock:
-                self._derived |= kept
-                self.note_event()
-
-    def note_left(self, tensors: Iterable[torch.Tensor], weights: Iterable[torch.Tensor]) -> None:
-        """Has tensors that a call of these weights has left behind replaced together with them."""
+    def note_left(self, results: dict[Memory, frozenset[Memory]]) -> None:
+        """Has each result that a call has left behind replaced together with any of its weights."""
         with self.lock:
-            self._derived |= dict.fromkeys(_memories(tensors), frozenset(_memories(weights)))
-            self.note_event()
+            self._derived |= results
+            if results and not frozenset().union(*results.values()) <= set(memories(self._weights)):
+                self.note_event()
 
     def condemn(self, memories: Iterable[Memory]) -> None:
         """From now on, a call that reads any of them raises."""
@@ -124,18 +117,19 @@ class OldWeights:
                 tensors.rankers.add(self)
                 self._guards.append(weakref.ref(tensors))
 
-    def _warn_if_it_lasts(self) -> None:
-        if self._warn_at is None:
-            self._warn_at = time.monotonic() + _WARN_AFTER
-        elif time.monotonic() > self._warn_at:
-            self._warn_at = math.inf
+    def warn_if_tracing_lasts(self) -> None:
+        if (warn_at := self.warn_at) is None:
+            self.warn_at = time.monotonic() + _WARN_AFTER
+        elif time.monotonic() > warn_at:
+            self.warn_at = math.inf
             _log.warning(
-                "the ranker's calls are traced, and not compiled, because something keeps weights that it has "
-                "replaced: drop any optimizer or state_dict of the original model, and call under torch.no_grad"
+                "the ranker's calls are traced, and not compiled, because they could read old weights or a cache: drop "
+                "any optimizer or state_dict of the original model, call under torch.no_grad, keep masks and caches in "
+                "self, list other variables that calls write to in fixed, and use no globals() or getattr of a module"
             )
 
     def _note(self, tensors: Iterable[torch.Tensor]) -> None:
-        self._replaced.update(_memories(each for each in tensors if id(each) not in self._serving))
+        self._replaced.update(memories(each for each in tensors if id(each) not in self._serving))
 
     def _count(self) -> list[Memory]:
         """Compares each reference count with the references that are known."""
@@ -168,7 +162,7 @@ class OldWeights:
     def _note_outdated_results(self) -> None:
         self._derived = {memory: sources for memory, sources in self._derived.items() if memory.storage() is not None}
         if self._derived:
-            serving = set(_memories(self._serving.values()))
+            serving = set(memories(self._serving.values()))
             self._replaced |= {memory for memory, sources in self._derived.items() if not sources <= serving} - serving
 
 
@@ -185,7 +179,7 @@ def layers_with(weights: Collection[torch.Tensor], modules: Iterable[nn.Module])
     ]
 
 
-def _memories(tensors: Iterable[torch.Tensor]) -> Iterator[Memory]:
+def memories(tensors: Iterable[torch.Tensor]) -> Iterator[Memory]:
     return map(Memory.of, filter(has_memory, tensors))
 
 

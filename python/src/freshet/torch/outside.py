@@ -8,38 +8,33 @@ A traced call that reads any other raises. After a refresh, all calls are traced
 shown that the model's code can reach no such tensor.
 """
 
-import contextlib
 import gc
 import hashlib
-import logging
 import threading
 import types
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
+from typing import Any
 
 import torch
 
-from freshet.torch.closures import data_of, values_of, within_reach
+from freshet.torch.closures import computes_names, data_of, users_functions, values_of, within_reach
 from freshet.torch.kept_numbers import KeptNumbers, Numbers, numbers_in
 from freshet.torch.masks import Shapes, cached_entries, tensors_in_result
 from freshet.torch.old_weights import OldWeights
-from freshet.torch.read_back import names_in, read_back
-from freshet.torch.takings import Takings
-from freshet.torch.tracing import Memory, Storage, Trace, has_memory, uncompiled, writes_to
+from freshet.torch.read_back import CACHED_FUNCTION, Variables, read_back
+from freshet.torch.storages import Memory, Storage, has_memory, storage_of, writes_to
+from freshet.torch.tracing import Trace
 
 _SCALARS = {int, float, bool, str, bytes, type(None)}
-
-#: Code with these names may take numbers out of tensors by ways that reach no operator. Any function of NumPy does,
-#: and may have another name, so each copy's first call is listened to as well.
-_NAMES_OF_TAKINGS = {"tolist", "numpy", "np", "array", "asarray"}
-
-_log = logging.getLogger("freshet")
 
 
 class Check:
     """How far it is known that the calls of one copy of the model cannot read what older copies have left outside."""
 
     def __init__(self) -> None:
+        #: The tensors of the copy's towers.
+        self.weights: Collection[torch.Tensor] = ()
         self.has_passed_a_call = False
         #: What the search has found that is not trusted. It is None before the search, and if that cannot tell.
         self.suspects: list[Storage] | None = None
@@ -47,6 +42,8 @@ class Check:
         self.searched = threading.Lock()
         #: What its own traced calls have made and kept. That comes from no older weights.
         self.own: set[Storage] = set()
+        #: Whether its calls have kept numbers of its weights in the model, where any later call has them.
+        self.has_numbers = False
 
     def is_done(self) -> bool:
         suspects = self.suspects
@@ -63,7 +60,8 @@ class Outside:
         self._fixed: set[Storage] = set()
         self.shapes = Shapes()
         self.numbers = KeptNumbers()
-        self._names_a_taking = False
+        self._writers: set[type] = set()  # as in Takings
+        self._cached_functions: list[object] = []
         self._counts_whole_numbers = False
         #: The traces of calls that are running. One may read a mask that another has only just made.
         self.running: weakref.WeakSet[Trace] = weakref.WeakSet()
@@ -75,7 +73,7 @@ class Outside:
         self._constants: dict[Storage, set[int]] = {}
         self._digests: dict[Memory, bytes] = {}
         self._rewritten: set[Storage] = set()
-        self._has_looked = self._has_warned = False
+        self._has_looked = False
         #: The classes and functions that calls have been given, by id. Their code may keep a cache too.
         self._code_given: weakref.WeakValueDictionary[int, object] = weakref.WeakValueDictionary()
 
@@ -92,49 +90,58 @@ class Outside:
     def _roots(self, model: object) -> list[object]:
         return [model, *(each() for each in self._code_given.valuerefs())]
 
-    @contextlib.contextmanager
-    def hearing_takings(self, trace: Trace, check: Check, model: object, inputs: list[torch.Tensor]) -> Iterator[None]:
-        """For a traced call. Notes what it leaves outside the model after it has taken numbers out of tensors."""
+    def call(self, trace: Trace, check: Check, model: Any, args: Any, kwargs: Any) -> Any:
+        """Makes a traced call. Notes the numbers of weights, and the masks, that it leaves outside the model."""
         before: Numbers = {}
-
-        def look() -> None:
-            before.update(numbers_in(read_back(self._roots(model))))
-
-        trace.listener = takings = Takings(trace.weights, map(storage_of, inputs), look)
-        hears_methods = self._names_a_taking or not check.has_passed_a_call
+        roots, takings = self._roots(model), trace.takings
+        takings.on_weights = lambda: before.update(
+            numbers_in([*read_back(roots, None), *data_of([model], self.listed)])
+        )
+        if check.has_numbers and self.shapes.has_empty_variable:
+            takings.note_numbers()
+        answer = None
         try:
-            with takings.hearing_methods() if hears_methods else contextlib.nullcontext():
-                yield
+            with trace.watching(tensors_of([args, kwargs])):
+                answer = model(*args, **kwargs)
+            return answer
         finally:
-            trace.listener, may_have_left_weights = None, takings.end()
-            masks = {each for each in takings.made_after_a_size if each in trace.from_nothing and each() is not None}
-            if may_have_left_weights or (masks and not self.shapes.depend_on_values):
-                outside = read_back(self._roots(model))
-                if may_have_left_weights:
-                    if takings.may_have_ranked:
-                        self._counts_whole_numbers = True
-                    self.numbers.note(check, before, numbers_in(outside, whole=self._counts_whole_numbers))
-                if not masks.isdisjoint(map(storage_of, filter(has_memory, outside))):
-                    self.shapes.note_dependence_on_values()
+            if takings.end():
+                self._counts_whole_numbers |= takings.may_have_ranked
+                self._writers |= takings.writers
+                outside = read_back(roots, self._writers)
+                self.numbers.note(check, before, numbers_in(outside, whole=self._counts_whole_numbers))
+                check.has_numbers |= not numbers_in(data_of([model], self.listed), whole=False).keys() <= before.keys()
+            self._note_masks(trace, [model, answer, args, kwargs])
+            if self.shapes.has_empty_variable:
+                self._note_variables(model, within_reach(roots, without=self.listed))
+
+    def _note_masks(self, trace: Trace, owners: list[object]) -> None:
+        """Code that has left a mask outside the model will leave more. A cached function's can be made again."""
+        masks = {each for each in trace.from_nothing if each() is not None}
+        if not masks or self.shapes.depend_on_values:
+            return
+        masks -= set(map(storage_of, tensors_of([*owners, *self._cached_functions], without=self.listed)))
+        if masks and torch.is_grad_enabled():  # The answer's graph may have them.
+            masks &= set(map(storage_of, filter(has_memory, read_back(self._roots(owners[0])))))
+        self.shapes.are_watched |= bool(masks)
+        if trace.made_before_a_size is not None and not masks <= trace.made_before_a_size:
+            self.shapes.depend_on_values = True
+
+    def _note_variables(self, model: object, objects: list[Any]) -> None:
+        self.shapes.note_variables(Variables(users_functions(objects, model), objects), self.listed)
 
     def check_numbers(self, check: Check, model: object) -> None:
         """It follows the call, which may have seen for itself that its cache was old."""
         if self.numbers.has_others(check):
-            self.numbers.check(check, numbers_in(read_back(self._roots(model))))
+            self.numbers.check(check, numbers_in(read_back(self._roots(model), self._writers)))
 
     def search(self, model: object, *, is_retry: bool = False) -> list[Storage] | None:
         """What the model's code can reach outside it that is not trusted, or None if that cannot be told."""
         objects = within_reach(self._roots(model), without=self.listed)
-        if objects is None:
-            if not self._has_warned:
-                _log.warning(
-                    "the ranker's calls are traced, and not compiled, because the model's code may compute the names "
-                    "of variables, as with globals() or getattr of a module, and so could hide a cache"
-                )
-            self._has_warned = self._names_a_taking = True
+        self._cached_functions = [each for each in objects if type(each) is CACHED_FUNCTION]
+        if any(map(computes_names, users_functions(objects, model))):
             return None
-        self.shapes.note_code(objects)
-        self._names_a_taking = self._names_a_taking or not _NAMES_OF_TAKINGS.isdisjoint(names_in(objects))
+        self._note_variables(model, objects)
         if not self._has_looked:  # No call has come yet.
             return []
         known = self._fixed.union(map(storage_of, tensors_of([model], without=self.listed)))
@@ -151,16 +158,13 @@ class Outside:
     def _explain(self, cached: list[torch.Tensor], compute: Callable[[], object], suspects: set[Storage]) -> bool:
         """Trusts a cached function's entry if the function gives the same bytes again from trusted tensors alone."""
         trace = self._old_weights.trace_without_weights()
-        trace.start()
         try:
-            with uncompiled():
+            with trace.watching(()):
                 fresh = tensors_in_result(compute())
             for tensor in fresh:
                 trace.note_read(tensor)
         except Exception:  # It has read a weight, or cannot run here. Either way, the entry stays a suspect.
             return False
-        finally:
-            trace.stop()
         if not all(self._trusts(storage, writes) for storage, (_, writes) in trace.read.items()):
             return False
         digests = [_digest_of_all(storage_of(each)) for each in cached]
@@ -229,10 +233,6 @@ class Outside:
                 break
             doubts.pop(storage_of(tensor), None)
         return list(doubts.values())
-
-
-def storage_of(tensor: torch.Tensor) -> Storage:
-    return weakref.ref(tensor.untyped_storage())
 
 
 def tensors_of(owners: Iterable[object], without: Iterable[object] = ()) -> Iterator[torch.Tensor]:

@@ -32,15 +32,16 @@ from freshet.torch.exports import restore_ties
 from freshet.torch.fit import Tables, check_fit, check_options, exported_release, move_stand_ins
 from freshet.torch.fixed import Fixed
 from freshet.torch.freshness import Freshness
-from freshet.torch.model_copies import ModelCopy, Retired, copy_model, take_settings, wait_for_gpus
+from freshet.torch.model_copies import ModelCopy, Retired, copy_model, drop_graphs, take_settings, wait_for_gpus
 from freshet.torch.modes import redo_eval, tensors_that_modes_may_change, undo_eval
 from freshet.torch.moments import untraced
-from freshet.torch.old_weights import OldWeights, layers_with
-from freshet.torch.outside import Check, Outside, floats_in, storage_of, tensors_of
+from freshet.torch.old_weights import OldWeights, layers_with, memories
+from freshet.torch.outside import Check, Outside, floats_in, tensors_of
 from freshet.torch.record import Record
 from freshet.torch.serving import LoadedTower, announce_load, listens_for_loads, load_tower
 from freshet.torch.stand_ins import ConnectedModule
-from freshet.torch.tracing import Trace, has_memory, stale_read, uncompiled
+from freshet.torch.storages import Memory, has_memory, storage_of
+from freshet.torch.tracing import Trace, stale_read
 from freshet.torch.unsaved import check_unsaved, sketches_in
 
 #: For how long after a refresh was due requests go on with the layers that they have, if refreshes fail.
@@ -94,6 +95,7 @@ class Ranker(ConnectedModule):
             if not isinstance(tower, nn.Module) or tower not in paths:
                 raise ValueError(f"what was given for table {table!r} is no module of the model: give one that is")
         restore_ties(model)
+        drop_graphs(model)
         self.model = model
         self.training = model.training
         self._paths = {table: paths[tower] for table, tower in towers.items()}
@@ -174,7 +176,7 @@ class Ranker(ConnectedModule):
         finally:
             thread.scope = outer
             if given is not None:
-                self._note_left(serving, given, args, kwargs)
+                self._note_left(scope, given, args, kwargs)
 
     @untraced
     def _note_given(self, args: Any, kwargs: Any) -> dict[int, torch.Tensor]:
@@ -182,13 +184,13 @@ class Ranker(ConnectedModule):
         return floats_in((*args, *kwargs.values()))
 
     @untraced
-    def _note_left(self, serving: ModelCopy, given: dict[int, torch.Tensor], args: Any, kwargs: Any) -> None:
+    def _note_left(self, scope: calls.Scope, given: dict[int, torch.Tensor], args: Any, kwargs: Any) -> None:
         """What a call has put in a list or a dict of its caller's is no input of the next, but may be a cache."""
         after = floats_in((*args, *kwargs.values()))
         if left := [tensor for key, tensor in after.items() if key not in given]:
             inputs = set(map(storage_of, tensors_of([given, *filter(has_memory, (*args, *kwargs.values()))])))
-            left = [tensor for tensor in left if storage_of(tensor) not in inputs]
-            self._refresher.old_weights.note_left(left, tower_tensors(serving.model, self._paths.values()))
+            results = [Memory.of(tensor) for tensor in left if storage_of(tensor) not in inputs]
+            self._refresher.old_weights.note_left(dict.fromkeys(results, frozenset(memories(scope.check.weights))))
 
     @untraced
     def _call_traced(self, trace: Trace, serving: ModelCopy, scope: calls.Scope, args: Any, kwargs: Any) -> Any:
@@ -196,29 +198,26 @@ class Ranker(ConnectedModule):
         refresher = self._refresher
         is_first, check = not refresher.has_answered, scope.check
         is_judged = not is_first and not check.is_done()
+        if check.has_passed_a_call:
+            refresher.old_weights.warn_if_tracing_lasts()
         refresher.search_outside(serving, scope)
         with refresher.old_weights.lock:
             refresher.outside.note_constants(serving.model)
             refresher.outside.running.add(trace)
         inputs = list(tensors_of([args, kwargs]))
         shapes = refresher.outside.shapes.of(args, kwargs)  # The call may change its arguments.
-        trace.trusts_arrays = not check.is_done()
         has_passed = False
         try:
-            trace.start()
-            try:
-                with refresher.outside.hearing_takings(trace, check, serving.model, inputs), uncompiled():
-                    answer = serving.model(*args, **kwargs)
-                if isinstance(answer, torch.Tensor):
-                    trace.note_read(answer)
-            finally:
-                refresher.old_weights.end_trace(trace)
+            answer = refresher.outside.call(trace, check, serving.model, args, kwargs)
+            if isinstance(answer, torch.Tensor):
+                trace.note_read(answer)
             if is_judged:
                 self._judge(trace, check, serving.model, inputs)
             refresher.outside.check_numbers(check, serving.model)
             has_passed = True
         finally:
             with refresher.old_weights.lock:  # A call that fails may have made a mask all the same.
+                refresher.old_weights.note_left(trace.kept())
                 refresher.outside.learn(trace, is_first=is_first and has_passed)
                 refresher.outside.running.discard(trace)
                 if has_passed:
@@ -355,7 +354,7 @@ class Ranker(ConnectedModule):
         self._fixed.serve(fresh.model)
         wait_for_gpus(fresh.on_gpus())  # Calls may come on other streams than the one that has loaded it.
         weights = tower_tensors(fresh.model, self._paths.values())
-        layers = layers_with(weights, fresh.modules)
+        layers, scope.check.weights = layers_with(weights, fresh.modules), weights
         # Once this copy has been replaced, and its last call has ended, no call has a right to its layers.
         weakref.finalize(scope, refresher.old_weights.guard, layers).atexit = False
         if refresher.serving:
@@ -400,6 +399,7 @@ class Ranker(ConnectedModule):
         shapes, numbers = refresher.outside.shapes, refresher.outside.numbers
         is_due = (shapes.are_watched and shapes.are_new(args, kwargs)) or numbers.has_others(serving[1].check)
         if serving[1].check.is_done() and not is_due and not refresher.old_weights.may_be_held():
+            refresher.old_weights.warn_at = None
             return *serving, None
         with refresher.old_weights.lock:
             serving = refresher.serving

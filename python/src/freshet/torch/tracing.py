@@ -1,17 +1,21 @@
-"""Watches the operators of one call, and raises if any is given the memory of a replaced weight."""
+"""Watches the operators of one call. It notes where each result comes from, and raises at a replaced weight."""
 
 import bisect
 import contextlib
+import cProfile
 import functools
 import itertools
-import weakref
-from collections.abc import Collection, Iterable, Iterator
-from typing import Any, NamedTuple, Protocol, Self
+import sys
+from collections.abc import Iterable, Iterator
+from typing import Any
 
 import torch
-from torch import nn
 from torch._dynamo import eval_frame
+from torch._higher_order_ops.utils import _in_hop_compile
 from torch.utils._python_dispatch import TorchDispatchMode, _get_current_dispatch_mode_stack
+
+from freshet.torch.storages import Memory, Storage, addresses, has_memory, storage_of, writes_to
+from freshet.torch.takings import FOUND, INPUT, LISTED_NUMBERS, STATE, WEIGHTS, Takings
 
 _Key = torch._C.DispatchKey
 _AUTOCAST = torch._C.DispatchKeySet(_Key.AutocastCPU).add(_Key.AutocastCUDA)
@@ -24,47 +28,24 @@ _TAKE_ONLY_A_FORM = {
 #: In inference mode a mode is given the second and third, which are otherwise made of the first.
 _GIVE_A_NUMBER = {getattr(torch.ops.aten, name).default for name in ("_local_scalar_dense", "item", "is_nonzero")}
 
-#: Inside it, this thread runs the functions that a model has compiled as they are written. Older PyTorch lacks it.
-uncompiled = getattr(eval_frame, "_use_eager_on_nested_compile", contextlib.nullcontext)
 
+@functools.cache
+def _uncompiled() -> Any:
+    """Returns a context in which a traced call runs the functions that its model has compiled as they are written."""
+    if switch := getattr(eval_frame, "_use_eager_on_nested_compile", None):
+        return switch
+    # Older PyTorch has only a stance for all threads, but compiled code asks for that on its own thread.
+    ask, set_count = eval_frame._callback_from_stance, getattr(eval_frame, "set_fullgraph_compiled_frame_count", int)
 
-def has_memory(value: object) -> bool:
-    """Whether it is a plain tensor, with elements that lie at some address."""
-    if type(value) not in (torch.Tensor, nn.Parameter):
-        return False
-    assert isinstance(value, torch.Tensor)
-    is_plain = value.layout == torch.strided and not (value.is_nested or value.is_meta or value._is_zerotensor())
-    return is_plain and value.numel() > 0
+    def ask_unless_traced(callback: Any) -> Any:
+        is_traced = callback and any(type(mode) is Trace for mode in _get_current_dispatch_mode_stack())
+        if not is_traced or _in_hop_compile():
+            return ask(callback)
+        set_count(-1)  # This stops the count of compiled frames, for which fullgraph would raise if it stayed 0.
+        return None
 
-
-def addresses(value: Any) -> range:
-    """From a plain tensor's first byte to its last. Its storage would not do: all of a mapped file may be one."""
-    if not has_memory(value):
-        return range(0)
-    start = value.data_ptr()
-    if value.is_contiguous():
-        return range(start, start + value.nbytes)
-    last = sum((size - 1) * stride for size, stride in zip(value.shape, value.stride(), strict=True))
-    return range(start, start + (last + 1) * value.element_size())
-
-
-def writes_to(tensor: torch.Tensor) -> int:
-    """PyTorch counts none for a tensor that was made in inference mode."""
-    return 0 if tensor.is_inference() else tensor._version
-
-
-Storage = weakref.ref[torch.UntypedStorage]
-
-
-class Memory(NamedTuple):
-    """Where a tensor lies. It keeps nothing alive, and its span means something only while its storage lives."""
-
-    storage: Storage
-    span: range
-
-    @classmethod
-    def of(cls, tensor: torch.Tensor) -> Self:
-        return cls(weakref.ref(tensor.untyped_storage()), addresses(tensor))
+    eval_frame._callback_from_stance = ask_unless_traced
+    return contextlib.nullcontext
 
 
 class _Spans:
@@ -82,19 +63,8 @@ class _Spans:
         return before > 0 and self._furthest[before - 1] > span.start
 
 
-class Listener(Protocol):
-    @property
-    def may_hold_weights(self) -> bool:
-        """Whether the call may have Python numbers that come from weights. What it makes then is not from nothing."""
-
-    def note_operator(self, operator: Any, given: Collection[Storage | None], made: Collection[Storage]) -> None: ...
-
-    def note_taking(self, tensor: object) -> None:
-        """The call is about to get a Python number from the tensor."""
-
-
 class Trace(TorchDispatchMode):
-    """For one call on one thread. It also notes what the call computes from weights alone, as it would for a cache."""
+    """For one call on one thread."""
 
     supports_higher_order_operators = True
 
@@ -102,15 +72,13 @@ class Trace(TorchDispatchMode):
         """weights and constants are those of the copy that is called."""
         super().__init__()  # type: ignore[no-untyped-call]
         self._replaced = _Spans(replaced)
-        #: By storage, the weights that its contents come from. It has no storage that depends on the call's input.
-        self._sources: dict[object, frozenset[Memory]] = {memory.storage: frozenset() for memory in constants}
-        self.weights: set[Storage] = set()
-        self.listener: Listener | None = None
-        for memory in weights:
-            self.weights.add(memory.storage)
-            self._sources[memory.storage] = self._sources.get(memory.storage, frozenset()) | {memory}
-        #: Each result of weights alone, with those weights.
-        self._derived: dict[Memory, frozenset[Memory]] = {}
+        self._weights = {memory: -WEIGHTS << index for index, memory in enumerate(weights)}
+        #: What has had a part in each storage's contents, as the bits of takings.py. Any other storage is FOUND.
+        self._origins = {memory.storage: STATE for memory in constants}
+        for memory, bit in self._weights.items():
+            self._origins[memory.storage] = self._origins.get(memory.storage, 0) | bit
+        self._inputs: set[Storage] = set()
+        self.takings = Takings()
         #: What the call has read and not made, each with its count of writes at that time.
         self.read: dict[Storage, tuple[Memory, int]] = {}
         #: The type and shape of each, by which an error names it.
@@ -119,23 +87,59 @@ class Trace(TorchDispatchMode):
         #: What it has made from no tensor that it was given or has found, each with its count of writes.
         self.from_nothing: dict[Storage, int] = {}
         self.made: set[Storage] = set()
-        #: Whether a tensor of a list's or an array's numbers counts as made from nothing. They may be copied weights.
-        self.trusts_arrays = True
+        #: Those of from_nothing that came before the call took a whole number from an input, which may be a length.
+        self.made_before_a_size: set[Storage] | None = None
 
-    def start(self) -> None:
-        """`with` would set flags of the whole process, which two threads can leave set for good."""
-        _set_modes([self, *self._other_modes()])
+    @contextlib.contextmanager
+    def watching(self, inputs: Iterable[torch.Tensor]) -> Iterator[None]:
+        """`with self` would set flags of the whole process, which two threads can leave set for good."""
+        self._inputs = set(map(storage_of, inputs))
+        profiler, caches_casts = sys.getprofile(), torch.is_autocast_cache_enabled()
+        may_listen = profiler is None or isinstance(profiler, cProfile.Profile)  # No other can be put back.
+        torch.set_autocast_cache_enabled(False)  # All threads share those casts, which would pass for a stale cache.
+        torch._C._push_on_torch_dispatch_stack(self)
+        try:
+            if may_listen:
+                sys.setprofile(self._hear)
+            with _uncompiled()():
+                yield
+        finally:
+            if may_listen:
+                sys.setprofile(None)
+            if isinstance(profiler, cProfile.Profile):
+                profiler.enable()
+            torch._C._pop_torch_dispatch_stack(None)
+            torch.set_autocast_cache_enabled(caches_casts)
 
-    def stop(self) -> None:
-        _set_modes(self._other_modes())
-        torch.clear_autocast_cache()  # Its casts of the weights would pass for a cache of the model's.
+    def _hear(self, frame: Any, event: str, function: Any) -> None:
+        """These reach no operator. A TorchFunctionMode would hear them, but changes a transformer layer's last bits."""
+        if event == "c_call" and function.__name__ in ("tolist", "numpy"):
+            if frame.f_globals.get("__name__") != "freshet.torch.operator":  # A lookup keeps nothing of its ids.
+                self._note_taking(function.__self__, is_one_number=False)
+        elif event == "c_return" and function is torch.set_autocast_cache_enabled:  # as autocast's decorator does
+            torch.set_autocast_cache_enabled(False)
+
+    def _note_taking(self, tensor: Any, *, is_one_number: bool) -> None:
+        if has_memory(tensor):
+            origin = self._origin_of(storage_of(tensor))
+            self.takings.note(tensor, origin, is_one_number=is_one_number)
+            if origin & (INPUT | LISTED_NUMBERS) and not tensor.is_floating_point() and self.made_before_a_size is None:
+                self.made_before_a_size = set(self.from_nothing)
+
+    def _origin_of(self, storage: Storage | None) -> int:
+        return FOUND if storage is None else self._origins.get(storage, FOUND) | INPUT * (storage in self._inputs)
 
     def kept(self) -> dict[Memory, frozenset[Memory]]:
         """Each result of weights alone that is still alive, with those weights."""
-        return {memory: sources for memory, sources in self._derived.items() if memory.storage() is not None}
-
-    def _other_modes(self) -> list[TorchDispatchMode]:
-        return [mode for mode in _get_current_dispatch_mode_stack() if mode is not self]
+        return {
+            Memory(each, range(alive.data_ptr(), alive.data_ptr() + alive.nbytes())): frozenset(
+                memory for memory, bit in self._weights.items() if origin & bit
+            )
+            for each in self.made
+            if (alive := each()) is not None
+            and (origin := self._origins[each]) & WEIGHTS
+            and not origin & (INPUT | LISTED_NUMBERS | FOUND)
+        }
 
     @classmethod
     def ignore_compile_internals(cls) -> bool:
@@ -143,34 +147,29 @@ class Trace(TorchDispatchMode):
         return True
 
     def __torch_dispatch__(self, operator: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        sources: frozenset[Memory] = frozenset()
-        has_input = False
-        given: list[Storage | None] = []
         is_new = operator is torch.ops.aten.lift_fresh.default  # It announces a tensor of Python's or NumPy's data.
-        for tensor in _tensors_in((*args, *kwargs.values()) if kwargs else args):
-            storage = self.note_read(tensor, is_new=is_new)
-            given += [] if is_new or operator in _TAKE_ONLY_A_FORM else [storage]
-            if is_new and not self.trusts_arrays and tensor.numel() > 1:
-                given.append(None)
-            more = self._sources.get(storage) if storage else None
-            if more is None:
-                has_input = True
-            else:
-                sources |= more
-        if self.listener and operator in _GIVE_A_NUMBER:
-            self.listener.note_taking(args[0])
+        tensors = _tensors_in((*args, *kwargs.values()) if kwargs else args)
+        given = [] if is_new and self.note_read(args[0], is_new=True) else list(map(self.note_read, tensors))
+        origin = LISTED_NUMBERS if is_new else FOUND if operator is torch.ops.freshet.lookup.default else 0
+        for storage in () if operator in _TAKE_ONLY_A_FORM else given:
+            origin |= self._origin_of(storage)
+        if operator in _GIVE_A_NUMBER:
+            self._note_taking(args[0], is_one_number=True)
         with _as_if_untraced(operator):
             result = operator(*args, **(kwargs or {}))
         is_mutable = getattr(getattr(operator, "_schema", None), "is_mutable", False)
-        storages = self._note_result(result, given, is_mutable=is_mutable)
-        if self.listener:
-            self.listener.note_operator(operator, given, storages)
-        if sources and not has_input:
-            for memory in map(Memory.of, filter(has_memory, _tensors_in([result]))):
-                if memory.storage not in self._sources:
-                    self._sources[memory.storage] = self._derived[memory] = sources
-        elif has_input and self._derived and is_mutable:
-            self._forget(result)
+        results = [(storage_of(each), each) for each in _tensors_in([result]) if has_memory(each)]
+        if results := [each for each in results if is_mutable or each[0] not in given]:
+            origin |= self.takings.note_operator(is_mutable=is_mutable)
+        for storage, tensor in results:
+            self._origins[storage] = origin
+            if storage not in given:
+                self.made.add(storage)
+            if not origin & ~LISTED_NUMBERS:  # PyTorch counts a write after it has been here.
+                self.from_nothing[storage] = writes_to(tensor) + (storage in given and not tensor.is_inference())
+            elif storage in given:
+                self.written.add(storage)
+                self.from_nothing.pop(storage, None)
         return result
 
     def note_read(self, tensor: torch.Tensor, *, is_new: bool = False) -> Storage | None:
@@ -180,37 +179,11 @@ class Trace(TorchDispatchMode):
             return None
         if self._replaced.overlap(span):
             raise stale_read(tensor.dtype, tensor.shape)
-        storage = weakref.ref(tensor.untyped_storage())
-        if not (is_new or storage in self.made or storage in self._sources or storage in self.read):
+        storage = storage_of(tensor)
+        if not (is_new or storage in self._origins or storage in self.read):
             self.read[storage] = Memory(storage, span), writes_to(tensor)
             self.forms[storage] = tensor.dtype, tensor.shape
         return storage
-
-    def _note_result(self, result: object, given: list[Storage | None], *, is_mutable: bool) -> list[Storage]:
-        """Returns the storages that the operator has made or written."""
-        storages = []
-        may_be_weights = self.listener and self.listener.may_hold_weights
-        is_from_nothing = not may_be_weights and all(storage in self.from_nothing for storage in given)
-        for tensor in filter(has_memory, _tensors_in([result])):
-            storage = weakref.ref(tensor.untyped_storage())
-            if is_mutable or storage not in given:
-                storages.append(storage)
-            if storage not in given:
-                self.made.add(storage)
-                if is_from_nothing:
-                    self.from_nothing[storage] = writes_to(tensor)
-            elif is_mutable and is_from_nothing:
-                self.from_nothing[storage] += not tensor.is_inference()
-            elif is_mutable:
-                self.written.add(storage)
-                self.from_nothing.pop(storage, None)
-        return storages
-
-    def _forget(self, written: object) -> None:
-        """A result of weights that the call's input has been written into is one no longer."""
-        storages = {Memory.of(tensor).storage for tensor in _tensors_in([written]) if has_memory(tensor)}
-        for memory in [memory for memory in self._derived if memory.storage in storages]:
-            del self._sources[memory.storage], self._derived[memory]
 
 
 def stale_read(dtype: torch.dtype, shape: torch.Size) -> ValueError:
@@ -221,13 +194,6 @@ def stale_read(dtype: torch.dtype, shape: torch.Size) -> ValueError:
         f"The tensor is a {dtype} of shape {tuple(shape)}. If it is a mask or a table of positions, keep it in self, "
         "or return it from a function under functools.lru_cache that takes only sizes, a dtype and a device"
     )
-
-
-def _set_modes(modes: Iterable[TorchDispatchMode]) -> None:
-    for _ in range(torch._C._len_torch_dispatch_stack()):
-        torch._C._pop_torch_dispatch_stack(None)
-    for mode in modes:
-        torch._C._push_on_torch_dispatch_stack(mode)
 
 
 def _as_if_untraced(operator: Any) -> Any:
