@@ -1,5 +1,7 @@
 # A cache outside the model is judged where it is read
 
+[A later entry](capture-or-trace.md) has changed which calls are traced, and closed part of what remains here.
+
 ## The problem
 
 [Tracing from where a weight is taken](tracing-from-a-taking.md) missed compiled calls, TorchScript, `CACHE.copy_(self.weight)` and `self.tower(ITEMS)` ([195](bugs/195-tower-reached-by-a-global.md)). It held the last to be unfixable, since a recurrent state looks the same. But a refusal is right in both worlds, as long as the state has another way in, and arguments are one.

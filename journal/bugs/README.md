@@ -578,6 +578,11 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1228: [Rescues refuse a whole salvage, or strand a release](1228-rescues-that-refuse-whole-salvages.md) (open)
 - 1229: [`retire` deleted a release that rankers read through a host without relays](1229-retire-behind-a-cut.md)
 - 1233: [Restored rows lost their priority, and a returning node its history](1233-rollbacks-priority-and-copies.md)
+- 1247: [Caches outside the model outlive a refresh](1247-caches-outside-the-model.md) (open in part)
+- 1248: [With PyTorch 2.11, compiled code read replaced weights unseen](1248-old-pytorch-hides-replaced-weights.md)
+- 1251: [Threads under autocast got `ValueError` after refreshes](1251-threads-under-autocast.md)
+- 1256: [Common libraries made every call traced](1256-libraries-make-every-call-traced.md)
+- 1257: [A `Ranker` refused sound models](1257-sound-models-are-refused.md) (open in part)
 - 1262: [As shipped, with no capabilities, nodes answered other sites](1262-unprivileged-nodes-answer-other-sites.md)
 - 1263: [A removed region's relays took `egress` over its budget](1263-removed-region-passes-the-egress.md)
 - 1264: [After a freeze, hosts served past the bound though a clock showed it](1264-freeze-that-a-clock-showed.md) (fixed in part)
@@ -660,6 +665,9 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1642: [A frozen tower with running statistics is refused at its restart](1642-frozen-tower-with-statistics-is-refused.md) (open)
 - 1650: [Trained parameters proved buffers that their load had not filled](1650-parameters-prove-buffers-that-were-not-loaded.md)
 - 1651: [A tower's statistics spoil the proof of a table that was frozen at the save](1651-statistics-spoil-a-frozen-tables-proof.md)
+- 1710: [Rows in a global variable passed for a mask](1710-rows-pass-for-a-mask.md)
+- 1711: [Making a `Ranker` took half a minute if its model named `TensorDict`](1711-making-a-ranker-takes-a-minute.md)
+- 1712: [A global mask that followed a lookup had every call traced](1712-mask-after-a-lookup-traces-every-call.md)
 - 1720: [A long table of sines from another device is refused](1720-long-table-of-sines-refused.md) (open)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)

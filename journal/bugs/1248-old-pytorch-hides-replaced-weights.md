@@ -1,0 +1,11 @@
+# 1248: With PyTorch 2.11, compiled code read replaced weights unseen
+
+**Fixed.** A model that tested the adapters showed it, after [722](722-compiled-code-hides-replaced-weights.md) had foreseen it.
+
+**How it showed.** A model kept a bias in a global list, and gave it to a function under `torch.compile`. Nothing raised after a refresh, and scores were off by 2.
+
+**Cause.** That version lacks the switch by which one thread runs compiled functions as they are written.
+
+**Fix.** Compiled code asks a function for its stance, on its own thread. Where the switch is missing, the `Ranker` wraps that function, and it answers "do not compile" inside a traced call, except for `torch.cond` and its kin.
+
+**Tests.** `test_a_read_inside_a_function_that_the_model_compiles_raises` also runs with the switch taken away. With PyTorch 2.11.0 itself, the tester's program was wrong before the fix, and is refused after it.
