@@ -13,3 +13,5 @@
 A cache of any numbers is missed too if it is in an object that is only called for its effects, as in `SCALER.apply(self, x)`. That statement has the form of `HISTOGRAM.observe(x)`, and both objects read their own state. A trace could tell them apart by whether the call writes to a tensor. That was not built. `test_a_cache_in_an_object_that_is_only_called_for_its_effects_raises` is expected to fail.
 
 **Tests.** Four new cases of `test_a_cache_of_numbers_raises_until_it_is_emptied` failed first. `test_a_cache_of_small_integers_raises` is expected to fail.
+
+**Later.** [1247](1247-caches-outside-the-model.md) has since closed small integers and such objects. `test_a_cache_that_another_function_fills_raises` shows the flags that remain.

@@ -13,3 +13,5 @@
 **What remains.** The number may come from an earlier call, by way of `self`. It then looks like any setting of the model. `test_a_cache_of_a_number_that_an_earlier_call_has_taken_raises` is expected to fail.
 
 **Tests.** Twelve cases of `test_a_tensor_that_was_made_of_numbers_from_weights_is_no_mask` failed first. The two named `scores` were added with the fix.
+
+**Later.** [1247](1247-caches-outside-the-model.md) has since closed the way through `self`. `test_a_cache_that_another_function_fills_raises` shows what remains.

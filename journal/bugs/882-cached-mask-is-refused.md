@@ -12,3 +12,5 @@
 - **What to do then.** The error gives the tensor's type and shape. Keep it in `self`, or under `functools.lru_cache`.
 - **Tests.** `test_a_mask_that_a_function_has_cached_for_a_later_length_is_served`, `test_masks_of_later_calls_are_served_and_cost_no_lasting_trace` and `test_a_result_of_weights_that_is_cached_like_a_mask_raises`.
   `test_a_mask_in_a_variable_whose_length_comes_from_the_values_of_an_input_is_served` passes too. `test_a_mask_that_only_an_untraced_call_has_made_is_served` is expected to fail.
+
+**Later.** [1257](1257-sound-models-are-refused.md) has since served the mask of an untraced call. `test_a_mask_is_served_though_a_score_was_logged_before_it` shows what remains.

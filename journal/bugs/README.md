@@ -578,11 +578,11 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1228: [Rescues refuse a whole salvage, or strand a release](1228-rescues-that-refuse-whole-salvages.md) (open)
 - 1229: [`retire` deleted a release that rankers read through a host without relays](1229-retire-behind-a-cut.md)
 - 1233: [Restored rows lost their priority, and a returning node its history](1233-rollbacks-priority-and-copies.md)
-- 1247: [Caches outside the model outlive a refresh](1247-caches-outside-the-model.md) (open in part)
+- 1247: [Caches outside the model outlive a refresh](1247-caches-outside-the-model.md) (fixed in part)
 - 1248: [With PyTorch 2.11, compiled code read replaced weights unseen](1248-old-pytorch-hides-replaced-weights.md)
 - 1251: [Threads under autocast got `ValueError` after refreshes](1251-threads-under-autocast.md)
 - 1256: [Common libraries made every call traced](1256-libraries-make-every-call-traced.md)
-- 1257: [A `Ranker` refused sound models](1257-sound-models-are-refused.md) (open in part)
+- 1257: [A `Ranker` refused sound models](1257-sound-models-are-refused.md) (fixed in part)
 - 1262: [As shipped, with no capabilities, nodes answered other sites](1262-unprivileged-nodes-answer-other-sites.md)
 - 1263: [A removed region's relays took `egress` over its budget](1263-removed-region-passes-the-egress.md)
 - 1264: [After a freeze, hosts served past the bound though a clock showed it](1264-freeze-that-a-clock-showed.md) (fixed in part)

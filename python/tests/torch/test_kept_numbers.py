@@ -491,10 +491,6 @@ def test_a_cache_in_an_object_that_is_only_called_for_its_effects_raises(ranker,
         ranker(score, X.clone())
 
 
-def left_open(reason):
-    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=f"1247: {reason}")
-
-
 def keeps_a_list(model, kept, _):
     kept.setdefault(0, model.weight.tolist())
 
@@ -520,6 +516,10 @@ def under_a_profile_function():
         yield
     finally:
         sys.setprofile(None)
+
+
+def left_open(reason):
+    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=f"1247: {reason}")
 
 
 @pytest.mark.parametrize(
