@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// A file is synced after each pieceBytes, or each pacedPieceBytes while there is a rate.
-	pieceBytes, pacedPieceBytes = 8 << 20, 512 << 10
+	// A file is synced after each piece, which is half a burst of its rate, within these bounds.
+	leastPieceBytes, mostPieceBytes = 512 << 10, 8 << 20
 	// leastBulkRate keeps a snapshot's connection from timing out.
 	leastBulkRate = 512 << 10
 	// Past lateCycles times its usual growth, the log may no longer grow faster than its checkpoints.
@@ -72,8 +72,16 @@ func (j *bulkJob) rate() int64 {
 	return b.rate.Load() / max(b.jobs.Load(), 1)
 }
 
+func (j *bulkJob) pieceBytes() int {
+	rate := j.rate()
+	if rate == 0 {
+		return mostPieceBytes
+	}
+	return min(max(bytesIn(burst/2, int(rate)), leastPieceBytes), mostPieceBytes)
+}
+
 func (j *bulkJob) pace(bytes int) error {
-	if j.unpaced += bytes; j.unpaced < pacedPieceBytes/4 {
+	if j.unpaced += bytes; j.unpaced < leastPieceBytes/4 {
 		return nil
 	}
 	rate, owed := j.rate(), j.unpaced
@@ -119,7 +127,7 @@ const loadsPerWrite = 4
 func (f *bulkFile) Write(data []byte) (int, error) {
 	n, err := f.File.Write(data)
 	f.unsynced += n
-	if err == nil && (f.unsynced >= pieceBytes || f.unsynced >= pacedPieceBytes && f.job.rate() > 0) {
+	if err == nil && f.unsynced >= f.job.pieceBytes() {
 		f.unsynced, err = 0, f.File.Sync()
 	}
 	if err == nil {

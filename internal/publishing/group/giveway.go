@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// promptTrip is the longest that a needed append should take.
-	promptTrip = 300 * time.Millisecond
+	// promptTrip is the longest that a needed append should take. From steadyTrip up to that, the rate stays as it is.
+	promptTrip, steadyTrip = 300 * time.Millisecond, 200 * time.Millisecond
 	// adjustEvery has room for a heartbeat of every leader.
 	adjustEvery = 2 * beatEvery
 	// A node is strained for strainedFor after it has lowered its rate, and has no rate at all after waryFor.
@@ -80,13 +80,15 @@ func (w *giveWay) adjust(now time.Duration, members int, isLeading bool) {
 			w.rate = inUse
 		}
 		w.rate, w.loweredAt = max(w.rate/2, leastRate), now
-	case w.rate == 0 || delay > promptTrip*2/3:
+	case w.rate == 0 || delay > steadyTrip:
 	case calm > waryFor:
 		w.rate = 0
-	case delay < promptTrip/10, delay < promptTrip/4 && calm > time.Second:
-		w.rate = min(w.rate+w.rate/2, mostRate)
 	default:
-		w.rate = min(w.rate+w.rate/10, mostRate)
+		growth := 0.1
+		if calm > time.Second || delay < promptTrip/10 { // the machine may have recovered
+			growth = max(growth, 0.75*(1-delay.Seconds()/steadyTrip.Seconds()))
+		}
+		w.rate = min(w.rate+int(growth*float64(w.rate)), mostRate)
 	}
 	w.isStrained = w.rate > 0 && now-w.loweredAt < strainedFor
 	w.adjustedAt, w.logged, w.neededTrip, w.ownWait = now, 0, 0, 0

@@ -198,7 +198,9 @@ func (l *leadership) wouldLeadBetter(now time.Duration, a *answer, place int) bo
 	case a.Reach > m.condition.Reach && now-l.furthestAt > settleTime:
 		return true
 	}
-	return a.Warm && a.Reach >= m.condition.Reach && (place == 0 || !m.warm() || m.membership.Outgoing == m.name())
+	// A group would need its leader, so it does not go back to a node that is shorter of time than this one.
+	mayGoBack := place == 0 && (m.node.giveWay.rate > 0 || l.stream(now, a.ID).allowance.rate == 0)
+	return a.Warm && a.Reach >= m.condition.Reach && (mayGoBack || !m.warm() || m.membership.Outgoing == m.name())
 }
 
 func (l *leadership) transfer(now time.Duration, to uint64) {

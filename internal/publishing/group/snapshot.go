@@ -77,13 +77,13 @@ func (m *member) fetch(now time.Duration, from string, offered uint64) {
 	})
 }
 
-// hasTimeToFetch has a node that is unwell or gives way fetch one snapshot at a time, and a spare one only when it is not strained.
-// Several would each take so long that their leaders' logs had moved on again. A group that waits for the member goes first.
+// hasTimeToFetch has a node that is unwell or gives way fetch one snapshot at a time. Several would each take so long that their
+// leaders' logs had moved on again. A strained node begins no spare one, and a group that waits for the member never waits its turn.
 func (m *member) hasTimeToFetch() bool {
 	n := m.node
-	isWell := !n.giveWay.isStrained && (n.fitness == nil || n.fitness.State == fitness.Healthy && len(n.fitness.Shed) == 0)
+	isWell := n.giveWay.rate == 0 && (n.fitness == nil || n.fitness.State == fitness.Healthy && len(n.fitness.Shed) == 0)
 	switch {
-	case m.need == needed, isWell && (m.need == wanted || n.giveWay.rate == 0):
+	case isWell, m.need == needed, m.need == wanted && !n.giveWay.isStrained:
 		return true
 	case m.need == spare && n.giveWay.isStrained:
 		return false

@@ -21,9 +21,9 @@ warm_up: 15s real
 measure: 170s real
 real_read_rate: 2000
 faults:
-  - {at: 5s real, do: slow-disk, nodes: [origin-2, origin-4], scale: 0.38, writes: 10000, for: 110s real}
-  - {at: 115s real, do: slow-disk, nodes: [origin-3, origin-5], scale: 0.38, writes: 10000, for: 20s real}
-  - {at: 135s real, do: slow-disk, nodes: [origin-2, origin-4], scale: 0.38, writes: 10000, for: 20s real}
+  - {at: 5s real, do: slow-disk, nodes: [origin-2, origin-4], scale: 0.63, writes: 10000, for: 110s real}
+  - {at: 115s real, do: slow-disk, nodes: [origin-3, origin-5], scale: 0.63, writes: 10000, for: 20s real}
+  - {at: 135s real, do: slow-disk, nodes: [origin-2, origin-4], scale: 0.63, writes: 10000, for: 20s real}
 expect:
   - {figure: rows_failed, at_most: 0}
   - {figure: published_share, at_least: 0.98}
