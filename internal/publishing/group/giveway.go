@@ -56,17 +56,21 @@ func (w *giveWay) hear(leader string, report pacing) {
 	}
 }
 
-// delay is how late this node makes the groups that need it. A slow leader's appends are late at every follower,
-// so a delay counts only as far as most leaders see it.
+// usualTrip is the longest that most leaders have seen. A slow leader's appends are late at every follower, which says nothing of those.
+func (w *giveWay) usualTrip() time.Duration {
+	trips := slices.Sorted(maps.Values(w.trips))
+	if len(trips) == 0 {
+		return 0
+	}
+	return trips[(len(trips)-1)/2]
+}
+
+// delay is how late this node makes the groups that need it.
 func (w *giveWay) delay(isLeading bool) time.Duration {
-	var usual time.Duration
-	if trips := slices.Sorted(maps.Values(w.trips)); len(trips) > 0 {
-		usual = trips[(len(trips)-1)/2]
-	}
 	if isLeading { // its own groups share its card and its cores
-		return max(usual, w.ownWait)
+		return max(w.usualTrip(), w.ownWait)
 	}
-	return min(usual, w.neededTrip)
+	return min(w.usualTrip(), w.neededTrip)
 }
 
 func (w *giveWay) adjust(now time.Duration, members int, isLeading bool) {
@@ -81,10 +85,11 @@ func (w *giveWay) adjust(now time.Duration, members int, isLeading bool) {
 		}
 		w.rate, w.loweredAt = max(w.rate/2, leastRate), now
 	case w.rate == 0 || delay > steadyTrip:
+	case w.usualTrip() > promptTrip: // no group needs the node, but one that came to would find a long queue
 	case calm > waryFor:
 		w.rate = 0
 	default:
-		growth := 0.1
+		growth, delay := 0.1, max(delay, w.usualTrip())
 		if calm > time.Second || delay < promptTrip/10 { // the machine may have recovered
 			growth = max(growth, 0.75*(1-delay.Seconds()/steadyTrip.Seconds()))
 		}
@@ -108,7 +113,9 @@ func (m *member) notePacing(now time.Duration, from string, envelope Message) {
 		m.sparedAt = now
 	}
 	if m.phase == running && m.admission != silent { // or else it answers nothing, however much time it has
-		m.node.giveWay.hear(from, envelope.pacing)
+		report := envelope.pacing
+		report.trip = min(report.trip, now-m.runningSince) // it dropped the appends from before
+		m.node.giveWay.hear(from, report)
 	}
 }
 

@@ -110,7 +110,7 @@ func (m *member) start(now time.Duration) {
 		m.node.fail(err)
 		return
 	}
-	m.phase = running
+	m.phase, m.runningSince = running, now
 	m.election.resetTimer(now)
 	m.changedAt = now
 	m.drive(now)

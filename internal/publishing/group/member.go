@@ -30,6 +30,8 @@ type member struct {
 
 	phase     phase
 	admission admission
+	// runningSince is when it last entered that phase.
+	runningSince time.Duration
 	// floor covers every entry that the member may have acknowledged before it started. See rejoin.go.
 	floor position
 	// survived says that it was a voter, caught up, when it last heard of a restart while the group was checked. See checked.go.

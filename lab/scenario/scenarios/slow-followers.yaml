@@ -1,11 +1,11 @@
 about: >-
-  Two of five origin nodes get disks that take three quarters of what their logs need, and nothing beside. One group of 200 MB
+  Two of five origin nodes get disks that take 55% of what they need. One group of 200 MB
   needs one of them for a quorum. After several cuts of the logs, the slowness moves to two others and back. It needs 6 cores and 30 GB.
 workload: wide-rows
 size: 1GB
 speed: 25
 precision: exact
-# A budget is then 31 MB a second, and a node logs 16 MB a second.
+# A budget is then 31 MB a second. A node needs 36: 16 for its log, as much for its history, and the rest for checkpoints.
 budget_scale: 3
 trainers: 16
 publish_every: 250ms real
