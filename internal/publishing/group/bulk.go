@@ -43,10 +43,11 @@ func (n *Node) bulkRate() int64 {
 	return max(2*int64(w.rate), int64(min(perLoggedByte*w.logRate, mostRate)), leastBulkRate)
 }
 
-// hurryIfAwaited lifts the limit from a snapshot that the group may be waiting for, and from a checkpoint that holds one up.
+// hurryIfAwaited lifts the limit from a snapshot that the group may be waiting for, and from a checkpoint that holds up that or a reload.
 func (m *member) hurryIfAwaited(now time.Duration) {
 	lacksSnapshot := m.phase == fetching || m.offeredAt != 0 && now-m.offeredAt < sparedFor
-	m.isHurried.Store(lacksSnapshot && now-m.sparedAt > sparedFor)
+	isDamaged := m.foundDamagedAt != 0 && now-m.foundDamagedAt < sparedFor
+	m.isHurried.Store(lacksSnapshot && now-m.sparedAt > sparedFor || isDamaged)
 }
 
 // bulkJob is one checkpoint or snapshot. Its methods run on a lane.
@@ -72,12 +73,13 @@ func (j *bulkJob) rate() int64 {
 	return b.rate.Load() / max(b.jobs.Load(), 1)
 }
 
-func (j *bulkJob) pieceBytes() int {
+// pieceBytes begins small, since a rate that nothing has been using may be far more than the disk takes.
+func (j *bulkJob) pieceBytes(written int) int {
 	rate := j.rate()
 	if rate == 0 {
 		return mostPieceBytes
 	}
-	return min(max(bytesIn(burst/2, int(rate)), leastPieceBytes), mostPieceBytes)
+	return min(max(min(bytesIn(burst/2, int(rate)), written/8), leastPieceBytes), mostPieceBytes)
 }
 
 func (j *bulkJob) pace(bytes int) error {
@@ -108,8 +110,8 @@ func (j *bulkJob) wrap(file disk.File, err error) (disk.File, error) {
 
 type bulkFile struct {
 	disk.File
-	job      *bulkJob
-	unsynced int
+	job               *bulkJob
+	written, unsynced int
 }
 
 // Read is paced since loading a snapshot takes a core.
@@ -126,8 +128,8 @@ const loadsPerWrite = 4
 
 func (f *bulkFile) Write(data []byte) (int, error) {
 	n, err := f.File.Write(data)
-	f.unsynced += n
-	if err == nil && f.unsynced >= f.job.pieceBytes() {
+	f.written, f.unsynced = f.written+n, f.unsynced+n
+	if err == nil && f.unsynced >= f.job.pieceBytes(f.written) {
 		f.unsynced, err = 0, f.File.Sync()
 	}
 	if err == nil {

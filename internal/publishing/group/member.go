@@ -43,8 +43,9 @@ type member struct {
 	// need is what its leader last said of it, and sparedAt when it last said that the group does not wait for it.
 	need     need
 	sparedAt time.Duration
-	// offeredAt is when it was last offered a snapshot. isHurried is read by its bulk work; see bulk.go.
-	offeredAt time.Duration
+	// offeredAt is when it was last offered a snapshot, and foundDamagedAt when it last had to put off a reload.
+	offeredAt, foundDamagedAt time.Duration
+	// isHurried is read by its bulk work; see bulk.go.
 	isHurried atomic.Bool
 
 	// raft is nil unless the member is running. leader is whom it follows, or its own id, or raft.None.

@@ -14,6 +14,7 @@ import (
 // and no entry, so it is safe even while the other two are down, or are reloading too.
 func (m *member) reload(now time.Duration) {
 	if m.saving || m.phase != running {
+		m.foundDamagedAt = now
 		return // a later poll will call again
 	}
 	m.log.Error("found damage in memory, and is loading the group from disk again: check this machine's memory")
