@@ -1,6 +1,5 @@
 """A ranker that is a TorchRec trainer's own code, unsharded and with stand-ins, scores as the trainer does."""
 
-import contextlib
 import subprocess
 import sys
 
@@ -20,6 +19,7 @@ from torchrec.modules.mc_embedding_modules import ManagedCollisionEmbeddingBagCo
 
 import freshet.torch
 import freshet.torchrec
+from freshet import Publisher, Reader
 from freshet.local import Cluster
 from freshet.slots import FIRST_SHARED_ID
 from freshet.torch import operator
@@ -31,11 +31,26 @@ NAMES = ["users", "cities", "videos"]
 SHARDED_ORDER = ["users", "videos", "cities"]
 
 
+def start_cluster():
+    tables = [{"name": name, "format": "fp32", "dimension": 8} for name in [*NAMES, "shops"]]
+    return Cluster([*tables, {"name": "tower", "format": "fp32", "dense": True}])
+
+
 @pytest.fixture(scope="module")
 def cluster():
-    tables = [{"name": name, "format": "fp32", "dimension": 8} for name in [*NAMES, "shops"]]
-    with Cluster([*tables, {"name": "tower", "format": "fp32", "dense": True}]) as cluster:
+    with start_cluster() as cluster:
         yield cluster
+
+
+@pytest.fixture
+def own_clients():
+    """Those of a cluster that has no receipt of an earlier test's mirror, and so no reason to refuse."""
+    with (
+        start_cluster() as cluster,
+        Publisher(cluster.origin_addresses, "trainer") as publisher,
+        Reader(cluster.relay_addresses[0], timeout=60) as reader,
+    ):
+        yield publisher, reader
 
 
 @pytest.fixture(autouse=True)
@@ -86,7 +101,8 @@ def test_a_tower_is_refused_too_if_the_moved_columns_are_of_tables_that_were_imp
     ("names", "reads", "options"),
     [(SHARDED_ORDER, "by position", {}), (NAMES, "by key", {"any_column_order": True}), (NAMES, "as DLRM", {})],
 )
-def test_each_remedy_gives_the_trainers_scores(publisher, reader, eventually, names, reads, options):
+def test_each_remedy_gives_the_trainers_scores(own_clients, eventually, names, reads, options):
+    publisher, reader = own_clients
     trained, tables = shard(Model(names, reads))
     freshet.torchrec.attach(publisher, trained, tables, **options).close()
     ranker = Model(names, reads)
@@ -157,10 +173,8 @@ def test_a_checkpoint_whose_columns_sharding_has_moved_is_refused_or_scores_alik
     subprocess.run([*command, "--any-column-order"], check=True)
 
     def scores_alike():
-        with contextlib.suppress(ValueError):  # The host may have the receipt of the last test's mirror still.
-            freshet.torch.load_dense(reader, "tower", ranker.tower)
-            return torch.allclose(ranker(batch), trained(batch), atol=1e-6)
-        return False
+        freshet.torch.load_dense(reader, "tower", ranker.tower)
+        return torch.allclose(ranker(batch), trained(batch), atol=1e-6)
 
     with torch.no_grad():
         eventually(scores_alike)
