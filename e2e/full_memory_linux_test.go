@@ -96,14 +96,19 @@ func (c *limited) awaitWarning(node *local.Process, words string) {
 	})
 }
 
-func (c *limited) expectPeakBelow(node *local.Process, limit int) {
+func (c *limited) peakBytes(node *local.Process) int {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.ID()))
 	c.must(err)
 	_, rest, _ := strings.Cut(string(status), "VmHWM:")
 	kibibytes, err := strconv.Atoi(strings.Fields(rest)[0])
 	c.must(err)
-	c.t.Logf("%s peaked at %d MB, with %.0f rows", node.Name, kibibytes*1024/1e6, c.metric(node, "freshet_rows"))
-	if kibibytes*1024 > limit {
+	return kibibytes * 1024
+}
+
+func (c *limited) expectPeakBelow(node *local.Process, limit int) {
+	peak := c.peakBytes(node)
+	c.t.Logf("%s peaked at %d MB, with %.0f rows", node.Name, peak/1e6, c.metric(node, "freshet_rows"))
+	if peak > limit {
 		c.t.Errorf("%s would have been killed at %d MB", node.Name, limit/1e6)
 	}
 }

@@ -8,18 +8,20 @@ import (
 	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
+func fillPipe(writer *os.File) error {
+	if err := writer.SetWriteDeadline(time.Now().Add(time.Second)); err != nil {
+		return err
+	}
+	if _, err := writer.Write(make([]byte, 16<<20)); !os.IsTimeout(err) {
+		return err
+	}
+	return nil
+}
+
 func TestNodesOutliveTheReaderOfTheirLogs(t *testing.T) {
 	for name, fail := range map[string]func(reader, writer *os.File) error{
-		"gone": func(reader, _ *os.File) error { return reader.Close() },
-		"stalled": func(_, writer *os.File) error {
-			if err := writer.SetWriteDeadline(time.Now().Add(time.Second)); err != nil {
-				return err
-			}
-			if _, err := writer.Write(make([]byte, 16<<20)); !os.IsTimeout(err) {
-				return err
-			}
-			return nil // the pipe is full
-		},
+		"gone":    func(reader, _ *os.File) error { return reader.Close() },
+		"stalled": func(_, writer *os.File) error { return fillPipe(writer) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, smallest())

@@ -587,6 +587,12 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1263: [A removed region's relays took `egress` over its budget](1263-removed-region-passes-the-egress.md)
 - 1264: [After a freeze, hosts served past the bound though a clock showed it](1264-freeze-that-a-clock-showed.md) (fixed in part)
 - 1281: [Dense layers took hosts and relays far past their memory limit](1281-layers-pass-the-memory-limit.md)
+- 1282: [The kernel kills a host that shares its limit with another process](1282-host-under-a-shared-limit.md) (open)
+- 1283: [A relay that ran within its limit cannot load its own folder](1283-relay-cannot-load-its-own-folder.md) (open)
+- 1284: [A tombstone takes a whole row's memory](1284-tombstone-takes-a-rows-memory.md) (open)
+- 1285: [An origin node has no stop before its memory limit, and cannot start on a full disk](1285-origin-node-has-no-stop.md) (open)
+- 1286: [A loop of restarts uses up the descriptors, and a panic hangs behind a stalled log](1286-restart-loop-uses-up-descriptors.md) (open)
+- 1305: [A ranker at its limit on threads aborts](1305-ranker-aborts-at-its-thread-limit.md) (open)
 - 1292: [With uneven groups, ids were refused from 59% of the capacity](1292-uneven-groups-fill-early.md)
 - 1401: [New relays never took over from lost ones, on a thin link with a short target](1401-pings-silence-a-new-relay.md)
 - 1410: [Any reader could make an origin node hold 450 MB of unread answers](1410-larger-requests-for-every-method.md)
@@ -913,3 +919,4 @@ Each file tells its story as it stood when it was written, so it may call a test
 - [A wide `networks` entry locked another site out of its own nodes](wide-network-locks-a-site-out.md)
 - [A wrapper that calls no hook can be published half way through its step](wrapper-without-hooks.md)
 - [The members' comparison left out the writers](writers-not-compared.md)
+- 1750: [A model that was reset by hand replaces the live one](1750-reset-model-replaces-the-live-one.md) (open)

@@ -8,12 +8,14 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/fsuid.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #define WAIT 60000
+#define CANNOT_RUN_HERE 77
 #define CHECK(condition) \
   do { if (!(condition)) { fprintf(stderr, "line %d: %s\n", __LINE__, error.message); exit(1); } } while (0)
 #define EXPECT(status, call) CHECK((call) == FRESHET_##status)
@@ -334,6 +336,42 @@ static void blocks_all_signals(void) {
   CHECK(!pthread_sigmask(SIG_BLOCK, NULL, &after) && sigismember(&after, SIGSEGV));
 }
 
+/* No limit on threads binds root, so root becomes another user, and keeps only its right to the test's files. */
+static void forbid_threads(void) {
+  CHECK(!setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0}) && !setrlimit(RLIMIT_NPROC, &(struct rlimit){0, 0}));
+  if (geteuid() == 0) {
+    if (setresuid(65534, 65534, 0)) exit(CANNOT_RUN_HERE);
+    setfsuid(0);
+  }
+  pthread_t other;
+  if (!pthread_create(&other, NULL, decode_one, NULL)) exit(CANNOT_RUN_HERE);
+}
+
+/* In this check and the next, a call may fail in any way, as long as it returns. */
+static void opens_with_no_thread_to_spare(void) {
+  forbid_threads();
+  freshet_open(&options, 1000, &reader, &error);
+}
+
+static pthread_barrier_t threads_forbidden;
+
+static void *look_up_with_no_thread_to_spare(void *unused) {
+  pthread_barrier_wait(&threads_forbidden);
+  columns c;
+  freshet_buffers b = buffers_of(&c);
+  for (int i = 0; i < 20; i++) freshet_lookup(reader, &users, 1, &b, 1000, &error);
+  return unused;
+}
+
+static void serves_with_no_thread_to_spare(void) {
+  pthread_t all[100];
+  CHECK(!pthread_barrier_init(&threads_forbidden, NULL, 101));
+  for (int i = 0; i < 100; i++) CHECK(!pthread_create(&all[i], NULL, look_up_with_no_thread_to_spare, NULL));
+  forbid_threads();
+  pthread_barrier_wait(&threads_forbidden);
+  for (int i = 0; i < 100; i++) CHECK(!pthread_join(all[i], NULL));
+}
+
 int main(int count, char **arguments) {
   CHECK(count == 4);
   options = (freshet_options){.relays = arguments[2], .tls = arguments[3]};
@@ -343,6 +381,7 @@ int main(int count, char **arguments) {
   RUN(forks_after_a_failed_first_call);
   RUN(has_large_handlers);
   RUN(blocks_all_signals);
+  RUN(opens_with_no_thread_to_spare);
   EXPECT(OK, freshet_open(&options, WAIT, &reader, &error));
   RUN(waits_for_signals);
   RUN(held_up);
@@ -352,5 +391,6 @@ int main(int count, char **arguments) {
   RUN(stalled);
   RUN(expired);
   RUN(forked);
+  RUN(serves_with_no_thread_to_spare);
   return 2;
 }

@@ -133,6 +133,18 @@ def test_the_library_neither_hangs_nor_crashes_a_program_that(check, name):
     subprocess.run(check(name), check=True)
 
 
+@pytest.mark.xfail(strict=True, raises=ChildProcessError, reason="the Go runtime aborts if it cannot start a thread")
+def test_a_program_at_its_limit_on_threads_gets_rows_or_an_error(check):
+    """Whether an open reader needs another thread is a matter of timing. A first call always does."""
+    for name in "serves_with_no_thread_to_spare", "opens_with_no_thread_to_spare":
+        ended = subprocess.run(check(name), capture_output=True, text=True, timeout=120)
+        if ended.returncode == 77:
+            pytest.skip("this machine enforces no limit on threads")
+        if "pthread_create failed" in ended.stderr:
+            raise ChildProcessError(f"a program that {name} was aborted")
+        assert ended.returncode == 0, ended.stderr
+
+
 def test_a_library_that_lacks_its_go_part_says_so(check, programs, tmp_path):
     shutil.copy(programs / "lib/libfreshet.so", tmp_path)
     ended = subprocess.run(check("threads"), env={"LD_LIBRARY_PATH": tmp_path}, capture_output=True, text=True)

@@ -482,6 +482,26 @@ def test_the_checkpoint_of_a_model_is_refused_if_only_a_copy_of_it_was_ever_mirr
     restarted_from(publisher, restarted.run(5, other_run="replace")).run(5)
 
 
+@pytest.mark.parametrize("published", ["its first weights", "its moving average", "it with a frozen table"])
+def test_one_replace_lets_in_a_run_that_was_saved_with_no_mirror_though_others_published(publisher, published):
+    trainer = Trainer(publisher, 1)
+    if published == "its moving average":
+        average = optim.swa_utils.AveragedModel(nn.ModuleDict(trainer.modules_by_table))
+        trainer.train_for(10)
+        average.update_parameters(nn.ModuleDict(trainer.modules_by_table))
+        freshet.torch.attach(publisher, [], dict(average.module), other_run="replace").close()
+    else:
+        if published == "it with a frozen table":
+            trainer.optimizer = optim.SGD(trainer.tower.parameters(), lr=0.01)
+            trainer.train_for(5)
+            trainer.optimizer = optim.SGD(trainer.parameters(), lr=0.01)
+        restarted_from(publisher, trainer.state_dict()).run(other_run="replace")
+    trainer.train_for(10)
+    restarted = restarted_from(publisher, trainer.state_dict())
+    restarted.expect_refusal('attach with other_run="replace"')
+    restarted_from(publisher, restarted.run(5, other_run="replace")).run(5)
+
+
 @pytest.mark.parametrize("how", ["under its mirror", "under its second mirror", "before its mirror", "in a block"])
 def test_a_run_that_has_gone_on_from_an_untrained_checkpoint_is_not_the_one_that_saved_it(publisher, how):
     other = Trainer(publisher, 1)
@@ -534,6 +554,18 @@ def test_a_run_that_began_as_a_copy_of_the_live_model_and_was_reset_is_another(p
         layer.reset_parameters()
     other.train_for(2)
     restarted_from(publisher, other.state_dict()).expect_refusal()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a reset is taken for training")
+@pytest.mark.parametrize("was", ["mirrored", "loaded"])
+def test_a_model_that_was_reset_by_hand_is_refused(publisher, was):
+    trainer = Trainer(publisher, 1)
+    checkpoint = trainer.run(10, other_run="replace")
+    if was == "loaded":
+        trainer = restarted_from(publisher, checkpoint)
+    for layer in trainer.users, *trainer.tower:
+        layer.reset_parameters()
+    trainer.expect_refusal()
 
 
 def test_an_unnamed_copy_lets_in_no_other_run_of_its_seed(publisher):

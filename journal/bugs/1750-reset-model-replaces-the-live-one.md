@@ -1,0 +1,22 @@
+# 1750: A model that was reset by hand replaces the live one
+
+**Open.** Lost data. A model found it while it checked the changes to the guarantees. It is new with [proofs of descent](../proof-of-descent.md).
+
+**How it showed.** "What nothing records" had gained a row for a named model that is reset by hand. But `4783cbfe` did tell. One program ran with each version's own package and nodes, and an embedding of 500 rows:
+
+| before `attach`, the model was | `4783cbfe` | `bbf1eae2` |
+|---|---|---|
+| trained under a mirror | accepted | accepted in the tests of restarts |
+| loaded from that run's checkpoint | accepted | accepted in the tests of restarts |
+| either of those, and then given `reset_parameters()` | refused | **accepted** |
+
+So a trainer that calls `model.apply(init_weights)` after its load used to be stopped, and now publishes random weights.
+
+**Cause.** A parameter keeps its run's name through every write, so that a job may train before it attaches. The old rule also asked that the weights resemble the origin's.
+
+**Not fixed.** No fix was tried. A reset makes the same writes as training by hand, so the count of writes cannot tell them apart. There are two ways, and each refuses some sound programs:
+
+- A name holds only for the weights that it was loaded or left with. A job that trains before it attaches is then refused.
+- Weights that have changed since then must also resemble the origin's. That is the guess which refused a run's own checkpoint in [1255](1255-own-checkpoint-refused.md), but it would now meet only models that were changed before `attach`.
+
+**Test.** `test_a_model_that_was_reset_by_hand_is_refused` is expected to fail.
