@@ -50,7 +50,7 @@ A table in which no id is trained twice loses a seventeenth at each marker. The 
 
 ## Not done
 
-A restarted mirror at first published its expired rows again, since leaving out the rows that the origin lacks would lose those of an interrupted first publish. [It now has a record](bugs/1250-expired-rows-and-restarts.md) that tells them apart.
+A restarted mirror publishes its expired rows again. Leaving out the rows that the origin lacks would lose those of an interrupted first publish. [A record that told those apart](bugs/1250-expired-rows-and-restarts.md) lost other rows, and was undone.
 
 ## Cost
 

@@ -123,8 +123,6 @@ class Changes:
         self.table = table
         #: Whether the table has had a ttl since attach.
         self.may_expire = False
-        #: Whether the rows that the origin lacks at attach are known to have expired, and are to stay so.
-        self.leaves_expired = False
         self._end = end
         self._first_id = first_id
         # Of each row's weights as they were last seen, or zero for a row that has not been seen.
@@ -208,13 +206,10 @@ class Changes:
         """Given what the origin has of each row, takes those for published that publishing could not improve.
 
         With missing_wait, a row that the origin lacks counts as seen, so it waits until it moves, or for a flush.
-        One that is left expired counts as published, so it waits until it moves.
         """
         found = np.fromiter(map(bool, held), np.bool_, len(held))
         if missing_wait:
             self._weights[rows[~found]] = fingerprints_of(weights[~found])
-            if self.leaves_expired:
-                self._values[rows[~found]] = fingerprints_of(self._encode(rows[~found], weights[~found], grid))
         rows, weights = rows[found], weights[found]
         ours = self._encode(rows, weights, grid)
         theirs = np.frombuffer(b"".join(held), np.uint8).reshape(ours.shape)

@@ -362,7 +362,7 @@ class Mirror:
 
         If the origin goes away once it has accepted the model, later safe moments go on with that.
         """
-        sender, queues = self._sender, self._embeddings.values()
+        sender = self._sender
         try:
             self._install_hooks()
             sender.note_change()
@@ -374,8 +374,7 @@ class Mirror:
             sender.note_all_marked()
             compared = sender.ask_for_round()
             if copied:
-                leaves_rows = not self._options.initial or any(each.changes.leaves_expired for each in queues)
-                sender.wait(compared if leaves_rows else lambda: sender.surveyed, self._until_stalled())
+                sender.wait((lambda: sender.surveyed) if self._options.initial else compared, self._until_stalled())
             if self._is_sharded:  # Another rank's first checkpoint must not be recorded for the run before.
                 replaces = self._options.other_run == "replace"
                 sender.wait(lambda: sender.has_begun, (lambda: math.inf) if replaces else self._until_stalled())
@@ -395,9 +394,6 @@ class Mirror:
             replaces = self._options.other_run == "replace"
             proven = {table: set(() if replaces else receipt.proven) for table, receipt in receipts.items()}
             empty = [] if replaces else self._check_descent(proven)
-        for source, queue in self._embeddings.items():
-            if self._options.expired_rows == "leave" and self._publisher.grid(source.table.name).has_ttl:
-                queue.changes.leaves_expired = self._proofs.was_published(source.lineage, proven[source.table.name])
         # Only a mirror that is alone knows that no rank has a proof for an empty table.
         anew = list(self._tables) if replaces else [] if self._is_sharded else empty
         self._hooks.enter_context(self._proofs.following(first_publish.choose_runs(anew), proven))

@@ -7,12 +7,8 @@ the run begins, and may be untrained. The origin is told that too, and no name s
 
 Parameters that have changed speak for their tower's buffers too. Each rank may keep statistics of its own in those,
 and a distributed checkpoint takes them from any rank. They also speak for the tables that are still frozen.
-
-Once the origin has acknowledged every row of a checkpoint, it is told that too, if the table has a ttl. A row that it
-lacks at a restart from that checkpoint has then expired, and is no part of an unfinished publish.
 """
 
-import collections
 import contextlib
 import functools
 import itertools
@@ -58,8 +54,6 @@ class Proofs:
         self._parameters_at_attach: dict[Lineage, int] = {}
         self._saved: dict[Lineage, int] = {}  # the digests of a checkpoint of which only a part has been seen
         self._saved_parameters: dict[Lineage, int] = {}
-        # The time, the lineage and the digest of each save whose rows may be unpublished still.
-        self._unpublished: collections.deque[tuple[float, Lineage, int]] = collections.deque()
         self._runs: Mapping[str, int] = {}
         self._first: Collection[Lineage] = ()  # those that had no proof at attach
         self._unsent: queue.SimpleQueue[tuple[str, int] | None] = queue.SimpleQueue()  # None ends them.
@@ -73,11 +67,7 @@ class Proofs:
         self._parameters_at_attach = {lineage: lineage.digest_without_buffers() for lineage in self._lineages}
         digests = {*self._at_attach.values(), *self._parameters_at_attach.values()}
         joint = _joint(self._at_attach), _joint(self._parameters_at_attach)
-        return {*names, *digests, *joint, _as_first(self._at_attach), *map(_as_published, self._at_attach.values())}
-
-    def was_published(self, lineage: Lineage, proven: Collection[int]) -> bool:
-        """Whether the origin has had each of its rows, with the weights of attach or with later ones."""
-        return _as_published(self._at_attach[lineage]) in proven
+        return {*names, *digests, *joint, _as_first(self._at_attach)}
 
     def unproven(self, lineage: Lineage, proven: Collection[int]) -> list[bool]:
         """For each parameter, whether it lacks a proof among the claims that the origin has confirmed."""
@@ -126,13 +116,6 @@ class Proofs:
         """Ranks train together, so rank 0 has attached by now."""
         self._runs_are_named.set()
 
-    def note_published(self, before: float, tables: Collection[str]) -> None:
-        """The origin has acknowledged all changes of those tables that came before that time. Calls may not overlap."""
-        while self._unpublished and self._unpublished[0][0] < before:
-            _, lineage, digest = self._unpublished.popleft()
-            if lineage.table.name in tables:
-                self._send([(lineage, _as_published(digest))])
-
     def stop(self, deadline: float) -> None:
         self._runs_are_named.set()
         self._unsent.put(None)
@@ -148,7 +131,6 @@ class Proofs:
 
     def _note_digest(self, lineage: Lineage) -> int:
         self._saved[lineage] = digest = lineage.digest()
-        self._unpublished.append((time.monotonic(), lineage, digest))
         if digest != self._at_attach[lineage]:
             self.note_update()
             self._send([(lineage, digest)])
@@ -197,11 +179,6 @@ class Proofs:
 
 def _joint(digests: Mapping[Lineage, int]) -> int:
     return digest_of_all(sorted(digests.values()))
-
-
-def _as_published(digest: int) -> int:
-    """It is recorded like a proof, and proves no descent."""
-    return digest_of_all([1, digest])
 
 
 def _as_first(digests: Mapping[Lineage, int]) -> int:

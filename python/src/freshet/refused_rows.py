@@ -28,10 +28,6 @@ class RefusedRows:
         self._may_have_some: set[Changes] = set()
         self._warn_at = -math.inf
 
-    def __bool__(self) -> bool:
-        """Whether a row may be refused still. Any thread may ask."""
-        return bool(self._news or self._may_have_some)
-
     def add(self, batch: Batch) -> None:
         self._news[batch.table.name, batch.bulk].append(batch.ids)
         if time.monotonic() >= self._warn_at:
@@ -41,12 +37,11 @@ class RefusedRows:
     def mark_unpublished(self) -> None:
         """Call it before rows are compared with what was published."""
         while self._news:
-            (table, in_load), ids = next(iter(self._news.items()))
+            (table, in_load), ids = self._news.popitem()
             for changes in self._tables:
                 if changes.table.name == table:
                     changes.note_refused(np.concatenate(ids), in_load=in_load)
                     self._may_have_some.add(changes)
-            del self._news[table, in_load]
 
     def error(self) -> CapacityError | None:
         """Names the rows of one table that are still refused. No batch may be in flight."""

@@ -196,8 +196,7 @@ class Sender:
         self._resumed = {queue.changes for queue in embeddings if not options.initial}
 
         self._changed = Condition()  # guards the queues, and what follows
-        self._as_attached = True  # The queues hold only the weights that the model had at attach.
-        self._awaits_a_flush = not options.initial  # Until then, rows that the origin lacks may be left out.
+        self._as_attached = not options.initial  # The queues hold only weights that the origin should have already.
         self._attached_at = math.inf  # Changes that are no newer are the rows which the model had at attach.
         self._flushing = False
         self._has_rows = False  # Some have been put in the queues since the last round.
@@ -357,7 +356,6 @@ class Sender:
         landed or been cancelled, and after that until they have expired.
         """
         with self._changed:
-            self._note_published()
             self.closed.set()
             for queue in self._embeddings:
                 queue.copies, queue.trained = [], []
@@ -441,7 +439,6 @@ class Sender:
             while True:
                 self.check()
                 self._warn_of_uncopied_changes()
-                self._note_published()
                 due = math.inf
                 if self._has_rows:
                     due = self._rows_due
@@ -458,12 +455,6 @@ class Sender:
                         return self._go_on_loading
                     due = min(due, self.load.retry_at)
                 self._changed.wait(min(due - time.monotonic(), 1))
-
-    def _note_published(self) -> None:
-        """Tells the proofs how far the origin has every row. The caller has the lock."""
-        is_whole = self.has_begun and not (self.first_publish.is_open or self._awaits_a_flush or self._refused)
-        expiring = {queue.changes.table.name for queue in self._embeddings if is_whole and queue.changes.may_expire}
-        self._proofs.note_published(self._oldest_unpublished() or math.inf, expiring)
 
     def _warn_of_uncopied_changes(self) -> None:
         since = self.uncopied_since
@@ -550,7 +541,7 @@ class Sender:
         for changes, _, _ in embeddings if finds_expired else []:
             self._find_expired(changes)
         self._send_rows(embeddings, as_attached=as_attached, flushing=flushing)
-        self._had_all_rows = self._options.initial or not as_attached
+        self._had_all_rows = not as_attached
         self._go_on_loading()
 
     def _find_expired(self, changes: Changes) -> None:
@@ -622,7 +613,6 @@ class Sender:
             self.first_publish.finish()
         if ends_a_flush:
             self.imported, self.refusal = self.first_publish.imported_tables(), refusal
-            self._awaits_a_flush = False
 
     def _send_granted(self) -> None:
         batches: list[Batch] = []
@@ -657,8 +647,7 @@ class Sender:
                 self._waiting.drop(changes.table, changes.ids(copy.rows[first]))
                 held = self._origin.read(changes.table, changes.ids(copy.rows[first]), to_compare=True)
                 start = time.monotonic()
-                missing_wait = as_attached and (changes.leaves_expired or not self._options.initial)
-                changes.note_held(copy.rows[first], copy.weights[first], held, grid, missing_wait=missing_wait)
+                changes.note_held(copy.rows[first], copy.weights[first], held, grid, missing_wait=as_attached)
             batches = changes.batches(copy.rows, copy.weights, grid, flushing=flushing)
             self.progress_at = time.monotonic()
             self.comparing_time += self.progress_at - start

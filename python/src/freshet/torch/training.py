@@ -89,8 +89,7 @@ def attach(
     thread, with each batch that was acknowledged and its versions. The batch has the ids, the bytes and the grid.
     A dense table that would round its module is refused, unless round_towers accepts that.
     If a table with a ttl lacks rows of the model, expired_rows says whether a flush is to "refuse" with a FreshetError,
-    to "publish" them again, even if another writer has deleted them, or to "leave" them out. Then a restart from a
-    checkpoint whose rows were all published leaves them out too.
+    to "publish" them again, even if another writer has deleted them, or to "leave" them out.
     """
     options = Options(
         every, dense_every, initial, extra_rows, on_published, expired_rows, edits, other_run, unpublished
