@@ -27,4 +27,7 @@ Only sending the trainer's values serves both rightly. That is what `persistent=
 Let both pause there. The second's step must be published, and the first's must not. Waiting for more passes does not help, since the noise can last one more. Refusing all writes inside a pass stops the second, which is an ordinary program.
 Only the trainer can say which it is, by `mirror.step()` blocks.
 
+**A second model tried to refute this, and failed.** One rule does tell the two tests apart: publish a copy of the weights in which writes inside a pass are undone, until they have lasted some passes. But the second trainer may pause for good, so its write must go out after some time, and the first may pause for longer than that.
+The argument shows that no rule serves both. It leaves the choice of refusing both until they say which they are, as is done for edits between passes. That would stop every model that clamps a weight in `forward`.
+
 **Tests.** `test_a_large_buffer_that_differs_in_one_place_is_refused` and `test_noise_that_lasts_into_the_next_pass_is_not_published` are expected to fail. `test_an_edit_inside_a_pass_that_is_meant_to_stay_is_published` is the second trainer.

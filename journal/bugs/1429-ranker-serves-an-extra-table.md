@@ -23,4 +23,7 @@ Comparing with an older release does not tell them apart either: the user's side
 Apart from the table's name, both have the same trainer, graph, weights, history of releases, ranker and calls. So any rule gives both the same result, and the trial refuses the second. A running ranker may stay behind in both, since a restart moves it. A refusal at the start has no such way out, short of a new argument.
 `test_a_ranker_may_leave_out_a_feature_that_only_corrects_a_bias_in_training` is the second world.
 
+**A second model tried to refute this, and failed.** It considered a hash of the model's code, the time of the ranker's build, and the names of the model's modules. The ranker is the same program in both worlds, and the trainers differ only in a name, so none of them helps.
+What the two worlds lack is the trainer's word on which tables a ranker must read. An optional argument of `attach` could give it and stop no program, but would protect only those who use it.
+
 **Tests.** `test_a_ranker_stays_though_its_release_lists_the_table_too` and `test_a_ranker_does_not_move_to_an_extra_table_once_its_release_is_retired` moved before the fix. `TestATableThatBothReleasesListIsNewIfOnlyTheLaterTowerWasTrainedWithIt` has the rule in Go. `test_a_ranker_of_the_old_build_is_refused_though_it_starts_after_the_switch` is expected to fail.

@@ -546,7 +546,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1245: [Changes in place to a tensor in `fixed` were never served](1245-fixed-tensor-changes-not-served.md)
 - 1246: [A slow call scored with a tower that had passed the bound](1246-slow-call-ends-past-the-bound.md)
 - 1249: [A buffer that differs a little is served, and so is noise that lasts two passes](1249-small-or-lasting-changes.md) (open)
-- 1250: [A restarted mirror brought expired rows back, and a dead rank's rows expire](1250-expired-rows-and-restarts.md) (fixed in part)
+- 1250: [A restarted mirror brings expired rows back, and a dead rank's rows expire](1250-expired-rows-and-restarts.md) (open)
 - 1252: [A function named `train_step(optimizer, ...)` stopped the mirror](1252-training-function-taken-for-an-optimizer.md)
 - 1253: [A large vocabulary in the model stalls a `Ranker`](1253-vocabulary-stalls-the-ranker.md) (open)
 - 1254: [An idle `Ranker` grew without bound](1254-idle-ranker-grows.md)
@@ -675,6 +675,9 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1711: [Making a `Ranker` took half a minute if its model named `TensorDict`](1711-making-a-ranker-takes-a-minute.md)
 - 1712: [A global mask that followed a lookup had every call traced](1712-mask-after-a-lookup-traces-every-call.md)
 - 1720: [A long table of sines from another device is refused](1720-long-table-of-sines-refused.md) (open)
+- 1760: [A restart left out rows that had never expired](1760-restart-leaves-out-rows-that-never-expired.md)
+- 1761: [A `Ranker` failed if its model cast a fixed module in each call](1761-call-that-casts-a-fixed-module.md)
+- 1762: [`load_state_dict` raised inside a compiled step](1762-load-inside-a-compiled-step.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

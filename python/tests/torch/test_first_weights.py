@@ -120,3 +120,17 @@ def test_a_save_from_before_uncounted_training_joins_no_run(publisher):
     next_days = loaded(trained)
     train(next_days)
     run(publisher, next_days)
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("transform", [lambda step: torch.compile(step, backend="eager"), torch.func.grad])
+def test_a_transformed_step_may_load_a_save_that_had_no_mirror(transform):
+    """As one does that brings a target network up to date."""
+    target, checkpoint = nn.Linear(4, 4), nn.Linear(4, 4).state_dict()
+
+    def step(x):
+        target.load_state_dict(checkpoint, assign=True)
+        return target(x).sum()
+
+    transform(step)(torch.ones(4))
+    assert torch.equal(target.weight, checkpoint["weight"])

@@ -164,6 +164,26 @@ def test_a_change_of_a_listed_buffer_outlasts_a_refresh_after_any_cast(ranker_of
         assert torch.allclose(ranker(X.to(dtype)).float(), trained(X) + 7, atol=1e-5)
 
 
+class CastsInEachCall(nn.Sequential):
+    def forward(self, x):
+        return self[1].to(self.dtype)(self[0](x).to(self.dtype)).float()
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float64])
+@pytest.mark.parametrize("how", ["eager", "compiled", "exported"])
+def test_a_call_may_cast_a_listed_module(ranker_of, trained, dtype, how):
+    """As one does that moves a frozen encoder to the device of its input."""
+    model = CastsInEachCall(nn.Linear(4, 4), Penalty("buffer"))
+    model.dtype = dtype
+    ranker = ranker_of(model, model[1])
+    if how == "compiled":
+        ranker.compile(backend="eager", fullgraph=True)
+    for _ in range(2):
+        call = torch.export.export(ranker.model, (X,), strict=True).module() if how == "exported" else ranker
+        assert all(torch.equal(call(X), trained(X)) for _ in range(3))
+        ranker.refresh()
+
+
 def test_a_listed_layer_that_merges_its_weights_is_merged_only_once(ranker_of, trained):
     model = nn.Sequential(nn.Linear(4, 4), Merging())
     expected = copy.deepcopy(model[1]).eval()(trained(X))

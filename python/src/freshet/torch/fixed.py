@@ -9,6 +9,7 @@ from typing import Any
 import torch
 from torch import nn
 
+from freshet.torch.calls import this_thread
 from freshet.torch.closures import data_of
 from freshet.torch.copies import same_bits
 from freshet.torch.model_copies import copy_model
@@ -153,7 +154,8 @@ def _listen() -> None:
 
     @functools.wraps(apply)
     def heard_apply(module: nn.Module, *args: Any, **kwargs: Any) -> Any:
-        with _holders.get(id(module), contextlib.nullcontext)(module):
+        is_in_a_call = torch.compiler.is_dynamo_compiling() or this_thread.scope  # Its casts are its copy's own.
+        with (contextlib.nullcontext if is_in_a_call else _holders.get(id(module), contextlib.nullcontext))(module):
             return apply(module, *args, **kwargs)  # type: ignore[no-untyped-call]
 
     nn.Module._apply = heard_apply  # type: ignore[method-assign, assignment]

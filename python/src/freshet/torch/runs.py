@@ -24,6 +24,7 @@ from torch.nn.utils.parametrizations import _SpectralNorm
 from freshet.proofs import digest_of_all, draw_name
 from freshet.table import Table
 from freshet.torch.digests import digest_of
+from freshet.torch.moments import untraced
 from freshet.torch.writes import is_plain, writes_to
 
 _KEY = "freshet_runs"
@@ -163,6 +164,7 @@ def _names_with_no_mirror(module: nn.Module) -> list[int]:
     return [mark.own_name, _name_of_this_save(module, mark.own_name)]
 
 
+@untraced
 def _note_load(module: nn.Module, given: Mapping[str, object], metadata: Mapping[str, Any]) -> None:
     """A name that the module has written itself proves nothing: any checkpoint can be read into its own state_dict."""
     mark, named = _mark_of(module), metadata.get(_KEY)
