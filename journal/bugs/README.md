@@ -678,6 +678,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1760: [A restart left out rows that had never expired](1760-restart-leaves-out-rows-that-never-expired.md)
 - 1761: [A `Ranker` failed if its model cast a fixed module in each call](1761-call-that-casts-a-fixed-module.md)
 - 1762: [`load_state_dict` raised inside a compiled step](1762-load-inside-a-compiled-step.md)
+- 1763: [A ranker stays behind for a table that is not new](1763-ranker-stays-for-a-table-that-is-not-new.md) (open)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

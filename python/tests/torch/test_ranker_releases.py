@@ -168,6 +168,30 @@ def test_after_an_import_a_table_of_raw_ids_is_new_too(eventually, tmp_path, fil
         assert ranker.release == "base"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="1763: nothing records plain publishes")
+def test_a_ranker_follows_an_import_of_an_unread_table_that_plain_publishes_had_filled(eventually, tmp_path):
+    def run(*arguments):
+        subprocess.run(["freshet", *arguments, "--config", cluster.config], check=True)
+
+    tables = [*TABLES, {"name": "brands", "format": "fp32", "dimension": 4}]
+    with Cluster(tables) as cluster, freshet.Reader(cluster.relay_addresses) as reader:
+        old = Model()
+        save_file(nn.ModuleDict({**old.tables, "tower": old.tower}).state_dict(), tmp_path / "old.safetensors")
+        run("import", tmp_path / "old.safetensors")
+        with Publisher(cluster.origin_addresses, "brands") as publisher:
+            publisher.publish("brands", [2**40], [[1.0] * 4])
+        eventually(lambda: freshet.torch.load_dense(reader, "tower", nn.Linear(4, 1)))
+        ranker = ranker_of(reader, Model().reading(reader))
+        run("export", tmp_path / "export")
+        run("release", "create", "v2")
+        run("import", tmp_path / "export", "--release", "v2")
+        run("release", "complete", "v2")
+        run("release", "promote", "v2", "--when-ready")
+        eventually(lambda: reader.live().release == "v2")
+        ranker.refresh()
+        assert ranker.release == "v2"
+
+
 def test_a_ranker_does_not_move_to_an_extra_table_once_its_release_is_retired(cluster, reader, train, eventually):
     train(Model())
     ranker = ranker_of(reader, Model().reading(reader))

@@ -12,7 +12,8 @@ from freshet.local import Cluster
 
 @pytest.fixture(scope="module")
 def cluster():
-    with Cluster([{"name": "users", "format": "bf16", "dimension": 4, "ttl": "4s", "max_expiry_share": 1}]) as cluster:
+    users = {"name": "users", "format": "bf16", "dimension": 4, "ttl": "4s", "max_expiry_share": 1}
+    with Cluster([users, users | {"name": "items", "ttl": "30d"}]) as cluster:
         yield cluster
 
 
@@ -47,37 +48,37 @@ def test_a_trained_row_stays_and_an_expired_one_returns_when_it_is_trained(publi
         eventually(lambda: served() == [0, 1, 50])
 
 
-class TestARestart:
-    @pytest.fixture
-    def publisher(self, cluster):
-        """With attach's own defaults, on a table that has no rows yet."""
-        with Publisher(cluster.origin_addresses, "trainer") as publisher:
-            publisher.delete("users", range(100))
-            yield publisher
+@pytest.fixture
+def trainer(cluster):
+    """A publisher under which attach has its own defaults, and the tables have no rows yet."""
+    with Publisher(cluster.origin_addresses, "trainer") as trainer:
+        trainer.delete("users", range(100))
+        yield trainer
 
-    def held_after(self, publisher, users, **options):
-        freshet.torch.attach(publisher, [], {"users": users}, **options).close()
-        return sorted(id for ids in publisher._origin(lambda: True).list_ids(publisher.table("users")) for id in ids)
 
-    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="1250: nothing records that a row has expired")
-    def test_a_restarted_mirror_leaves_expired_rows_out(self, publisher, reader, eventually):
-        users = nn.Embedding(100, 4)
-        assert len(self.held_after(publisher, users)) == 100
-        eventually(lambda: reader.lookup("users", range(100)).found.all())
-        row = users.weight[:1].detach()
-        eventually(
-            lambda: publisher.publish("users", [0], row).all() and reader.lookup("users", range(100)).found.sum() == 1
-        )
-        assert self.held_after(publisher, users, expired_rows="leave") == [0]
+def held_after(trainer, module, table="users", **options):
+    freshet.torch.attach(trainer, [], {table: module}, **options).close()
+    return sorted(id for ids in trainer._origin(lambda: True).list_ids(trainer.table(table)) for id in ids)
 
-    def test_rows_that_were_deleted_after_its_checkpoint_have_not_expired(self, publisher):
-        """An eviction of raw ids and a rollback delete such rows too."""
-        small, large = nn.Embedding(50, 4), nn.Embedding(50, 4)
-        with freshet.torch.attach(publisher, [], {"users": large}, expired_rows="leave") as mirror:
-            with mirror.step():
-                large.weight.data += 1
-            small.load_state_dict(large.state_dict())
-            with mirror.step():
-                large.weight.data = torch.cat([large.weight.data, torch.ones(50, 4)])
-        assert len(self.held_after(publisher, small, expired_rows="leave", extra_rows="delete")) == 50
-        assert len(self.held_after(publisher, large, expired_rows="leave")) == 100
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="1250: nothing records that a row has expired")
+def test_a_restarted_mirror_leaves_expired_rows_out(trainer, reader, eventually):
+    users = nn.Embedding(100, 4)
+    assert len(held_after(trainer, users)) == 100
+    eventually(lambda: reader.lookup("users", range(100)).found.all())
+    row = users.weight[:1].detach()
+    eventually(lambda: trainer.publish("users", [0], row).all() and reader.lookup("users", range(100)).found.sum() == 1)
+    assert held_after(trainer, users, expired_rows="leave") == [0]
+
+
+def test_rows_that_were_deleted_after_its_checkpoint_have_not_expired(trainer):
+    """An eviction of raw ids and a rollback delete such rows too."""
+    small, large = nn.Embedding(50, 4), nn.Embedding(50, 4)
+    with freshet.torch.attach(trainer, [], {"items": large}, expired_rows="leave") as mirror:
+        with mirror.step():
+            large.weight.data += 1
+        small.load_state_dict(large.state_dict())
+        with mirror.step():
+            large.weight.data = torch.cat([large.weight.data, torch.ones(50, 4)])
+    assert len(held_after(trainer, small, "items", expired_rows="leave", extra_rows="delete")) == 50
+    assert len(held_after(trainer, large, "items", expired_rows="leave")) == 100
