@@ -154,11 +154,24 @@ func TestAnAuditBesideSharedBlocksRepairsNothing(t *testing.T) {
 	o := newSharingOrigin(t)
 	o.commit()
 	o.west.drain()
-	o.east.sender.Audit()
+	o.east.sender.audit = audit{running: newComparison(o.from.Rows, everyValue), began: o.now - o.from.planner.Target()} // so it no longer gives way
 	o.east.send()
 	o.commit()
 	o.east.deliver()
 	o.east.expectSent(SentRows{Own: deltaRows})
+}
+
+func TestAnAuditWaitsForTheSharedBlocksAndDoesNotEndThem(t *testing.T) {
+	o := newSharingOrigin(t)
+	o.commit()
+	o.east.sender.Audit()
+	o.east.send()
+	o.commit()
+	o.east.deliver()
+	o.east.expectSent(SentRows{Shared: 2*deltaRows - o.east.sender.feed.sent.Shared})
+	if o.east.sender.Auditing() || o.to.Repaired > 0 {
+		t.Errorf("the audit is still running: %t, and has repaired %d rows", o.east.sender.Auditing(), o.to.Repaired)
+	}
 }
 
 func TestANewLeaderHasTheBasesOfRowsThatNoNoteListed(t *testing.T) {

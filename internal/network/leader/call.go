@@ -50,12 +50,7 @@ type Call struct {
 func (c *Call) Offer() { c.stream.enqueue(c) }
 
 // Flush has the stream send what has been offered. It does not block.
-func (c *Call) Flush() {
-	select {
-	case c.stream.hasOffers <- struct{}{}:
-	default:
-	}
-}
+func (c *Call) Flush() { c.stream.flush() }
 
 // Wait returns the error with which the caller has ended the call. If the stream or the context ends first, the caller is told so.
 func (c *Call) Wait() error {

@@ -3,6 +3,7 @@ package leader
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -77,6 +78,8 @@ type nodeStream struct {
 	end       context.CancelCauseFunc
 	hasOffers chan struct{}
 	burst     *burst
+	// isTaking says that a message of answers is being handed to its calls, which holds their flushes back.
+	isTaking atomic.Bool
 
 	// mu is never held while a Caller runs.
 	mu    sync.Mutex
@@ -104,11 +107,34 @@ func (s *nodeStream) run(node *grpc.ClientConn) error {
 		if err != nil {
 			return err
 		}
-		for _, answer := range response.Answers {
-			if call := s.hear(answer.Call); call != nil {
-				_ = call.take(answerIn(answer)) // Wait returns the error
-			}
+		s.takeAnswers(response.Answers)
+	}
+}
+
+// takeAnswers has the requests for which some answers make room share one message.
+// Messages are answered one by one, so on an overloaded node those that were once split would never join again.
+func (s *nodeStream) takeAnswers(answers []*freshetv1.CallAnswer) {
+	s.isTaking.Store(true)
+	for _, answer := range answers {
+		if call := s.hear(answer.Call); call != nil {
+			_ = call.take(answerIn(answer)) // Wait returns the error
 		}
+	}
+	s.isTaking.Store(false)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.offering) > 0 {
+		s.flush()
+	}
+}
+
+func (s *nodeStream) flush() {
+	if s.isTaking.Load() {
+		return
+	}
+	select {
+	case s.hasOffers <- struct{}{}:
+	default:
 	}
 }
 

@@ -79,3 +79,32 @@ func TestAllThatIsOfferedBeforeAFlushSharesAMessage(t *testing.T) {
 		}
 	})
 }
+
+func TestTheRequestsThatOneMessageOfAnswersMakesRoomForAreFlushedTogether(t *testing.T) {
+	s := newNodeStream(t.Context(), &burst{})
+	var answers []*freshetv1.CallAnswer
+	for range 3 {
+		var call *Call
+		call = s.begin(t.Context(), taker(func() {
+			call.Offer()
+			if call.Flush(); len(s.hasOffers) > 0 {
+				t.Error("the sender was woken before all answers had been taken")
+			}
+		}))
+		answers = append(answers, &freshetv1.CallAnswer{Call: call.id})
+	}
+	s.takeAnswers(answers)
+	if len(s.hasOffers) == 0 || len(s.offering) != len(answers) {
+		t.Errorf("%d calls have requests, and the sender was woken %d times", len(s.offering), len(s.hasOffers))
+	}
+}
+
+// taker is a Caller that calls a function for each answer.
+type taker func()
+
+func (taker) Next() *freshetv1.PublishToGroupRequest { return nil }
+
+func (t taker) Take(Answer) error {
+	t()
+	return nil
+}

@@ -69,15 +69,28 @@ func (w *window) enter(ctx context.Context, model partition.Model, bytes int64) 
 		return func() {}, nil
 	}
 	bytes = min(bytes, mostCharged)
+	return w.enterPaying(ctx, model, bytes, bytes)
+}
+
+// enterPaying is enter for a caller that pays the throttle another price than its bytes.
+func (w *window) enterPaying(ctx context.Context, model partition.Model, bytes, price int64) (leave func(), err error) {
 	if err := w.room.take(ctx, model, bytes); err != nil {
 		return nil, err
 	}
-	if err := w.throttle.room.take(ctx, model, bytes); err != nil {
+	if err := w.throttle.room.take(ctx, model, price); err != nil {
 		w.room.give(bytes)
 		return nil, err
 	}
 	return func() { w.room.give(bytes) }, nil
 }
+
+// enterAtOnce is enter for a caller that has waited for as many bytes before.
+func (w *window) enterAtOnce(bytes int64) (leave func()) {
+	w.room.free.Add(-bytes)
+	return func() { w.room.give(bytes) }
+}
+
+func (w *window) hasWaiters() bool { return w.room.waiters.Load()+w.throttle.room.waiters.Load() > 0 }
 
 // ticket is a request's place in the window.
 type ticket struct{ bytes, end int64 }
