@@ -8,7 +8,7 @@ A model that was served rightly had to stay so, with its branches on values, its
 
 ## The two designs
 
-**Capture** is in the commit "Try a Ranker that captures its calls on fake tensors". It exports each kind of call with dynamic sizes, keeps the graph's guards, and passes in the serving copy's tensors. A call is not captured if the export fails, if it takes a number out of a tensor, or if `fixed` has an object that is no tensor. It is then refused, or traced as before.
+**Capture** is in commit `81bb3419`. It exports each kind of call with dynamic sizes, keeps the graph's guards, and passes in the serving copy's tensors. A call is not captured if the export fails, if it takes a number out of a tensor, or if `fixed` has an object that is no tensor. It is then refused, or traced as before.
 
 **Tracing** has these rules now.
 
@@ -46,7 +46,7 @@ The 38th program needs the mirror's `unpublished`, as its error says. The second
 
 ## What was deleted
 
-The list of names that may take numbers, the distrust of arrays in some traced calls, the set of small integers, a second reading of bytecode for variables, and two of three warnings. Seven sets and dicts of where a tensor came from are one dict of bits. The adapters are only a few lines shorter, because the mends took up the rest.
+The list of names that may take numbers, the distrust of arrays in some traced calls, the set of small integers, a second reading of bytecode for variables, and two of three warnings. Seven sets and dicts of where a tensor came from are one dict of bits. That made the adapters only four lines shorter, because the mends took up the rest.
 
 ## Wrong guesses
 
