@@ -42,7 +42,6 @@ const (
 	outrunByLog    Setback = "blocks came faster than it took them"
 	rowsAreShorter Setback = "it lagged, and its rows were shorter than their blocks"
 	tailTooLong    Setback = "its tail outgrew its catch-up"
-	roundIsLess    Setback = "it lagged, and its blocks changed the same rows again and again"
 )
 
 // Setbacks returns how often the session has stopped forwarding, and why it last did.

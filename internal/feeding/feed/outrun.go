@@ -23,25 +23,15 @@ func (p *Partition) stopOutrun(now time.Duration) {
 // lagsPerTarget is the part of a target by which a receiver must lag before raw rows are weighed against its blocks.
 const lagsPerTarget = 16
 
-// mergeIfShorter follows each receipt, and has a session that lags go over to a round if its blocks change the same rows again and again.
+// mergeIfShorter follows each receipt. A session that is losing ground goes over to a round as soon as that is shorter than the blocks that it lacks,
+// which it is if they change the same rows again and again. If it waited for a block to get too old, the round might no longer fit in the bound.
 // A round costs the sender more CPU than the blocks do, so it is no remedy if that is what is short.
 func (s *Sender) mergeIfShorter(now time.Duration) {
-	if !s.readsLog() || s.pace.Strained {
+	if !s.readsLog() || !s.losesGround(now) || s.pace.Strained {
 		return
 	}
-	p, first := s.feed.partition, s.cursor.Unacknowledged
-	// If it waited for a block to get too old, the round might no longer fit in the bound.
-	if s.losesGround(now) {
-		if sample := p.sampleLog(first); sample.rawBytes < sample.blockBytes {
-			s.leaveLog(rowsAreShorter)
-			return
-		}
-	}
-	// Where bytes are no trouble, a row costs both ends of a round about twice what it costs the receiver of a block.
-	if s.pace.Fast && s.Forwarding() && p.log.SizeFrom(first).Memory > 2*p.tailLimit() {
-		if sample := p.sampleLog(first); 2*sample.rows < sample.changes {
-			s.leaveLog(roundIsLess)
-		}
+	if raw, blocks := s.feed.partition.sampleLog(s.cursor.Unacknowledged); raw < blocks {
+		s.leaveLog(rowsAreShorter)
 	}
 }
 
@@ -64,11 +54,8 @@ func (s *Sender) losesGround(now time.Duration) bool {
 	return before.by != 0 && at.lagged.by > before.by
 }
 
-// logSample sets the rows that some blocks change, each counted once, against all their changes.
-type logSample struct{ rows, rawBytes, changes, blockBytes int }
-
-// sampleLog samples the log from an entry on.
-func (p *Partition) sampleLog(first uint64) (sample logSample) {
+// sampleLog compares the bytes of the rows that the log changes from an entry on, each sent once, with those of its blocks.
+func (p *Partition) sampleLog(first uint64) (raw, blocks int) {
 	const samples = 64
 	entries := p.log.End() - first
 	for i := range uint64(samples) {
@@ -76,13 +63,11 @@ func (p *Partition) sampleLog(first uint64) (sample logSample) {
 		if len(block.keys) == 0 {
 			continue
 		}
-		sample.changes += len(block.keys)
-		sample.blockBytes += len(InOneForm(block.rows, false).Block)
+		blocks += len(InOneForm(block.rows, false).Block)
 		slot, present := block.table.Find(block.keys[int(i)*len(block.keys)/samples])
 		if present && block.table.Row(slot).Version <= block.ceiling[0] { // this is the row's last change
-			sample.rows += len(block.keys)
-			sample.rawBytes += len(block.keys) * (keyAndVersionBytes + block.table.ID().Width())
+			raw += len(block.keys) * (keyAndVersionBytes + block.table.ID().Width())
 		}
 	}
-	return sample
+	return raw, blocks
 }

@@ -88,15 +88,3 @@ func TestNoFrontierPassesBlocksThatWereLeftToARound(t *testing.T) {
 		r.host.turn()
 	}
 }
-
-func TestAHostWithAFastConnectionIsSentARoundIfItsBlocksRepeatThemselves(t *testing.T) {
-	r := newPairedRegion(t)
-	r.host.fast = true
-	for range 100 {
-		r.publish()
-	}
-	r.host.drain()
-	if sent, once := r.host.raw+r.host.forwarded, deltaRows*(deltaTable.Width()+keyAndVersionBytes); sent > 8*once {
-		t.Errorf("%d bytes were sent, and the rows take %d", sent, once)
-	}
-}

@@ -67,6 +67,24 @@ func TestAFillsTailNeedsNoBacklogAndEndsInForwarding(t *testing.T) {
 	}
 }
 
+// Every row changes twice in the first half of the fill, so the tail has more bytes than the fill has had.
+func TestATailThatOutgrowsItsFillCostsOneSetbackAndNoBacklog(t *testing.T) {
+	r := newPairedRegion(t)
+	filled := r.beginFill(newDeltaPair(t).to, 1)
+	for turn := 0; filled.sender.Comparing(); turn++ {
+		if filled.turn(); turn == 5 || turn == 12 {
+			r.publish()
+		}
+		filled.expectNoBacklog()
+	}
+	filled.settle()
+	if count, why := filled.sender.Setbacks(); count > 1 || count == 1 && why != tailTooLong {
+		t.Errorf("the session had %d setbacks, the last since %s", count, why)
+	}
+	r.publish()
+	filled.expectOnlyForwarded()
+}
+
 func TestATailHasOnlyTheLastChangeOfTheRowsThatItsFillHasPassed(t *testing.T) {
 	r := newPairedRegion(t)
 	filled := r.beginFill(newDeltaPair(t).to, halfOfAFill)
