@@ -19,6 +19,8 @@ const (
 	adjustEvery = 2 * beatEvery
 	// A node is strained for strainedFor after it has lowered its rate, and has no rate at all after waryFor.
 	strainedFor, waryFor = 3 * time.Second, 20 * time.Second
+	// A node that has lowered its rate overworkedAfter times is slow, and has not merely stalled. It hands over a group every reliefEvery.
+	overworkedAfter, reliefEvery = 6, time.Second
 	// leastRate and mostRate are in bytes a second, for one group.
 	leastRate, mostRate = 32 << 10, 1 << 30
 )
@@ -29,6 +31,9 @@ type giveWay struct {
 	rate       int
 	isStrained bool
 	loweredAt  time.Duration
+	// lowerings counts the times since there was last no limit. relievedAt is when the node last began to hand a group over.
+	lowerings  int
+	relievedAt time.Duration
 	// logRate is the bytes a second that the node has lately logged.
 	logRate float64
 
@@ -84,10 +89,11 @@ func (w *giveWay) adjust(now time.Duration, members int, isLeading bool) {
 			w.rate = inUse
 		}
 		w.rate, w.loweredAt = max(w.rate/2, leastRate), now
+		w.lowerings++
 	case w.rate == 0 || delay > steadyTrip:
 	case w.usualTrip() > promptTrip: // no group needs the node, but one that came to would find a long queue
 	case calm > waryFor:
-		w.rate = 0
+		w.rate, w.lowerings = 0, 0
 	default:
 		growth, delay := 0.1, max(delay, w.usualTrip())
 		if calm > time.Second || delay < promptTrip/10 { // the machine may have recovered
@@ -98,6 +104,13 @@ func (w *giveWay) adjust(now time.Duration, members int, isLeading bool) {
 	w.isStrained = w.rate > 0 && now-w.loweredAt < strainedFor
 	w.adjustedAt, w.logged, w.neededTrip, w.ownWait = now, 0, 0, 0
 	clear(w.trips)
+}
+
+func (w *giveWay) isOverworked() bool { return w.lowerings >= overworkedAfter }
+
+// wantsRelief reports whether the node should now give a group that it leads to a member that has time.
+func (w *giveWay) wantsRelief(now time.Duration) bool {
+	return w.isOverworked() && w.isStrained && now-w.relievedAt > reliefEvery
 }
 
 // report returns what goes with the response to a heartbeat.

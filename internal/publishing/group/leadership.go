@@ -178,7 +178,7 @@ func (l *leadership) beginHandover(now time.Duration, a *answer) bool {
 }
 
 // wouldLeadBetter compares this leader with the member in a seat. Fitness counts
-// first, then the number of regions reached, then warmth, and last the order of the seats.
+// first, then the number of regions reached, then warmth, then time to spare, and last the order of the seats.
 func (l *leadership) wouldLeadBetter(now time.Duration, a *answer, place int) bool {
 	m := l.member
 	switch {
@@ -198,13 +198,15 @@ func (l *leadership) wouldLeadBetter(now time.Duration, a *answer, place int) bo
 	case a.Reach > m.condition.Reach && now-l.furthestAt > settleTime:
 		return true
 	}
-	// A group would need its leader, so it does not go back to a node that is shorter of time than this one.
-	mayGoBack := place == 0 && (m.node.giveWay.rate > 0 || l.stream(now, a.ID).allowance.rate == 0)
-	return a.Warm && a.Reach >= m.condition.Reach && (mayGoBack || !m.warm() || m.membership.Outgoing == m.name())
+	// A group always needs its leader. So it leaves a node that keeps giving way, and does not go back while that lasts.
+	own, hasTime := &m.node.giveWay, l.stream(now, a.ID).allowance.rate == 0
+	isPreferred := place == 0 && (hasTime || own.isOverworked()) || hasTime && own.wantsRelief(now)
+	return a.Warm && a.Reach >= m.condition.Reach && (isPreferred || !m.warm() || m.membership.Outgoing == m.name())
 }
 
 func (l *leadership) transfer(now time.Duration, to uint64) {
 	l.transferUntil, l.heir = now+2*quorumTicks*TickEvery, to
+	l.member.node.giveWay.relievedAt = now
 	l.member.raft.TransferLeader(to)
 }
 

@@ -213,6 +213,20 @@ func TestEitherOfTwoSlowFollowersCanStandInForTheOther(t *testing.T) {
 	})
 }
 
+func TestANodeThatKeepsGivingWayLeadsNoGroupUntilItHasRecovered(t *testing.T) {
+	playLoaded(t, 1<<30, 0, func(w *loadedWorld) {
+		w.slowFor(12*time.Second, 0.8, 1)
+		w.run(7 * time.Second)
+		for range 5 {
+			if w.leader(1) == w.machines[1] {
+				w.violate("a disk that is too slow for one group still leads it")
+			}
+			w.run(time.Second)
+		}
+		w.expectLagWithin(3 * time.Second)
+	})
+}
+
 func TestASlowLeaderCostsItsFollowersNoCopyOfOtherGroups(t *testing.T) {
 	playLoaded(t, 1<<30, 0, func(w *loadedWorld) {
 		w.machines[0].sendDelay = 600 * time.Millisecond
