@@ -34,6 +34,8 @@ type giveWay struct {
 	// lowerings counts the times since there was last no limit. relievedAt is when the node last began to hand a group over.
 	lowerings  int
 	relievedAt time.Duration
+	// ledLateAt is the last tick at which a group that it leads had a publish that was slow.
+	ledLateAt time.Duration
 	// logRate is the bytes a second that the node has lately logged.
 	logRate float64
 
@@ -110,7 +112,7 @@ func (w *giveWay) isOverworked() bool { return w.lowerings >= overworkedAfter }
 
 // wantsRelief reports whether the node should now give a group that it leads to a member that has time.
 func (w *giveWay) wantsRelief(now time.Duration) bool {
-	return w.isOverworked() && w.isStrained && now-w.relievedAt > reliefEvery
+	return w.isOverworked() && w.isStrained && now-w.ledLateAt < strainedFor && now-w.relievedAt > reliefEvery
 }
 
 // report returns what goes with the response to a heartbeat.
@@ -144,6 +146,9 @@ func (n *Node) tickGiveWay(now time.Duration) {
 		isLeading = isLeading || m.leadership != nil && now-m.leadership.proposedAt < time.Second
 		if m.leadership != nil && m.unsynced > 0 && n.writingSince != 0 {
 			w.ownWait = max(w.ownWait, now-n.writingSince)
+		}
+		if l := m.leadership; l != nil && len(l.proposals) > 0 && now-l.proposals[0].at > steadyTrip {
+			w.ledLateAt = now
 		}
 		m.hurryIfAwaited(now)
 	}

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -200,8 +201,14 @@ func (l *leadership) wouldLeadBetter(now time.Duration, a *answer, place int) bo
 	}
 	// A group always needs its leader. So it leaves a node that keeps giving way, and does not go back while that lasts.
 	own, hasTime := &m.node.giveWay, l.stream(now, a.ID).allowance.rate == 0
-	isPreferred := place == 0 && (hasTime || own.isOverworked()) || hasTime && own.wantsRelief(now)
-	return a.Warm && a.Reach >= m.condition.Reach && (isPreferred || !m.warm() || m.membership.Outgoing == m.name())
+	if hasTime && own.wantsRelief(now) {
+		heir := cmp.Or(a.OnceCurrent, &readiness{a.Warm, a.Reach})
+		if heir.Warm && heir.Reach >= m.condition.Reach {
+			return true
+		}
+	}
+	mayGoBack := place == 0 && (hasTime || own.isOverworked())
+	return a.Warm && a.Reach >= m.condition.Reach && (mayGoBack || !m.warm() || m.membership.Outgoing == m.name())
 }
 
 func (l *leadership) transfer(now time.Duration, to uint64) {

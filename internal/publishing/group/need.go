@@ -20,10 +20,10 @@ type need uint8
 const (
 	// needed is a follower that the next commit waits for. Nothing is held back from it.
 	needed need = iota
-	// wanted is one that is behind the other follower, which is short of time too. It is sent enough to keep up and to gain slowly,
-	// so that it can stand in for the other. Where all nodes are equally busy, no copy is therefore given up.
+	// wanted is one that is behind the other follower, while that or the leader is short of time. It is sent enough to keep up and
+	// to gain slowly, so that it can stand in. Where all nodes are equally busy, no copy is therefore given up.
 	wanted
-	// spare is one that is behind a follower which is doing well. It is sent only what it says that it has time for.
+	// spare is one that is behind two members which are doing well. It is sent only what it says that it has time for.
 	spare
 )
 
@@ -52,7 +52,7 @@ func (s *stream) need(now time.Duration) need {
 	for _, other := range l.streams {
 		switch seat, _ := l.member.membership.find(other.to); {
 		case other == s || !seat.Voter || other.matched < s.matched || now-other.movedAt > standInSilence:
-		case other.allowance.isStrained || other.trip(now) > promptTrip:
+		case other.allowance.isStrained || other.trip(now) > promptTrip || l.member.node.giveWay.isStrained:
 			least = max(least, wanted)
 		default:
 			least = spare
