@@ -34,7 +34,10 @@ func (w *world) boundOf(n *node, h *history) time.Duration {
 }
 
 func newWorldWithAds(t *testing.T, seed uint64, share float64) *world {
-	w := newWorld(t, seed)
+	return newWorld(t, seed).withAds(share)
+}
+
+func (w *world) withAds(share float64) *world {
 	w.options.Models = map[partition.Model]catalog.ModelSettings{ads: {Target: target * 3 / 4, Bound: adsBound, Share: share}}
 	var id uint64
 	for _, h := range w.rows {
@@ -44,7 +47,7 @@ func newWorldWithAds(t *testing.T, seed uint64, share float64) *world {
 		}
 		h.key = h.table.Key(id)
 	}
-	file := &catalog.Catalog{Settings: catalog.Settings{Bound: bound, Models: w.options.Models, Relays: map[string]placement.List{}}}
+	file := &catalog.Catalog{Settings: catalog.Settings{Bound: w.options.Bound, Models: w.options.Models, Relays: map[string]placement.List{}}}
 	for _, n := range w.nodes {
 		if n.Role == replica.Relay {
 			file.Relays[n.Site] = append(file.Relays[n.Site], placement.Relay{Name: n.Name})

@@ -628,6 +628,9 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1347: [Rows waited out a beat on a quiet relay](1347-rows-wait-out-a-beat-on-a-quiet-relay.md)
 - 1680: [A leader was called sick for its followers' stall](1680-leader-is-blamed-for-its-followers.md)
 - 1681: [A lane's window grew on a round trip that flattered its path](1681-a-window-grew-on-a-flattering-round-trip.md)
+- 1740: [A new host in a mesh waited for another model's backlog](1740-new-host-waits-for-another-model.md)
+- 1741: [After a pause, a host refused the callers whose lookups had waited for it](1741-a-paused-host-doubts-its-callers.md)
+- 1742: [Rankers that were restored from one snapshot looked like a freeze](1742-copies-of-a-snapshot-share-a-name.md)
 - 1531: [Under overload, tickets lapsed before they were used](1531-tickets-lapse-under-overload.md)
 - 1532: [A plain `Publish` could take a copy for each group](1532-plain-publish-takes-a-copy-for-each-group.md)
 - 1540: [A busy layer's log took 175 times its size of a relay's disk](1540-a-busy-layer-fills-a-relays-disk.md)

@@ -59,8 +59,9 @@ func (d *Detector) Doubts(connection *Clock, now time.Duration, reading CallerRe
 		byWall = Jump{By: min(byWall.By, own.By), SeenAt: min(byWall.SeenAt, own.SeenAt)}
 	}
 	offset := reading.Uptime - now - lost
-	// A first reading that has waited for a paused process would make the next one look like a freeze of that length.
-	if !known.uptime.steady.Load() && !known.uptime.beginAt(offset, d.pauses.unreadSince(now) == now) {
+	// A reading that has waited for a paused process is too low. As a baseline, it would make the next one look like a freeze of that length.
+	mayHaveWaited := d.pauses.unreadSince(now) != now
+	if !known.uptime.steady.Load() && !known.uptime.beginAt(offset, !mayHaveWaited) || mayHaveWaited && offset < known.uptime.offset.load() {
 		return byWall, Jump{}
 	}
 	return byWall, d.follow(&known.uptime, now, offset)

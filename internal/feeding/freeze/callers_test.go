@@ -3,6 +3,8 @@ package freeze
 import (
 	"testing"
 	"time"
+
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // expectDoubts has a caller that has never been frozen call on a new connection.
@@ -73,6 +75,30 @@ func TestAFirstCallThatWaitedForAPauseMakesNoDoubtOfTheNext(t *testing.T) {
 	sent := CallerReading{Wall: m.real, ID: 1, Uptime: m.real}
 	m.run(10 * time.Minute)
 	m.expectDoubtsOf("for the call that waited", sent, 0)
+	m.expectDoubts("for the next", 1, 0, 0)
+}
+
+func TestALaterCallThatWaitedForAPauseMakesNoDoubtOfTheNext(t *testing.T) {
+	m := newSettledMachine(t)
+	m.expectDoubts("at first", 1, 0, 0)
+	sent := CallerReading{Wall: m.real, ID: 1, Uptime: m.real}
+	m.run(10 * time.Minute)
+	m.expectDoubtsOf("for the call that waited", sent, 0)
+	m.catchUp()
+	m.expectDoubts("for the next, once the node has caught up", 1, 0, 0)
+	m.run(time.Second)
+	m.freeze(time.Hour)
+	m.expectDoubtsOf("after a pause and a freeze", CallerReading{ID: 1, Uptime: m.real}, time.Hour)
+}
+
+func TestACallThatTheNetworkDelayedMakesNoDoubtOnANewConnection(t *testing.T) {
+	if knownbug.StillFails(t, "for the next, the doubt is 4s") {
+		return
+	}
+	m := newSettledMachine(t)
+	m.expectDoubts("at first", 1, 0, 0)
+	m.expectDoubtsOf("for the late call", CallerReading{Wall: m.real - 4*time.Second, ID: 1, Uptime: m.real - 4*time.Second}, 0)
+	m.catchUp()
 	m.expectDoubts("for the next", 1, 0, 0)
 }
 

@@ -172,7 +172,7 @@ func (p *Peer) predatesFreeze() bool { return p.node.freezes.Ended(p.clocks.gene
 // Say that two relays are frozen together, and one restarts with its wall clock still behind. It shows the other no jump, and has
 // no earlier reading of the origin's clock. It would keep marks that look too young, and pass them on to its hosts.
 // So would one that has already found out. So a relay sends it no marks until its own clock has been checked since they met.
-// The same goes for a host. That costs a new one nothing in a cut, since it needs a mark from after its start anyway.
+// The same goes for a host; but see holdDoubtfulMarks.
 func (p *Peer) holdsMarks() bool {
 	if checkedSince := p.node.hooks.ClockCheckedSince; checkedSince != nil {
 		return !checkedSince(p.SentAt(0))
@@ -182,6 +182,19 @@ func (p *Peer) holdsMarks() bool {
 	}
 	metAt := p.clocks.metAt.Load()
 	return metAt == nil || p.node.freezes.CheckedAt() <= *metAt
+}
+
+// holdDoubtfulMarks takes the time of the mark that the copy rests on.
+//
+// A relay whose senders have restarted is checked only once all its copies have caught up, and a host must not wait for another model.
+// Only the marks from before they met can look too young, so a copy that no longer needs those sends the others.
+func (out *Outbound) holdDoubtfulMarks(asOf time.Duration) {
+	hold, metAt := out.Peer.holdsMarks(), out.Peer.clocks.metAt.Load()
+	if hold && out.Peer.Remote.Role == Host && metAt != nil && asOf > *metAt {
+		out.Sender.SkipMarks(*metAt)
+		hold = false
+	}
+	out.Sender.HoldMarks(hold)
 }
 
 func (p *Peer) waitsForCheck() bool { return p.node.passesOnMarks() && p.Remote.Role != Origin }

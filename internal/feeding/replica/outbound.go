@@ -339,7 +339,7 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 	restored := c.Policy.Restored()
 	sentSome := len(messages) > before
 	if turn.Ping != 0 && (turn.Ping != out.answered || out.Sender.HasNews(restored)) {
-		out.Sender.HoldMarks(out.Peer.holdsMarks())
+		out.holdDoubtfulMarks(c.AsOf())
 		out.Sender.AgeMarks(out.Peer.lossShownBy(turn.Ping, frontier.Never, turn.PingArrived))
 		if progress := out.Sender.Progress(turn.PingArrived, restored); progress != nil {
 			out.answered, progress.Doubts = turn.Ping, c.doubtsFor(out.Peer)

@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // agreeable is a node that passes every check. No rounds run, so its groups answer only when a test has them do so.
@@ -73,6 +74,22 @@ func TestGroupsThatAreStuckLeaveEachOtherGroupItsShare(t *testing.T) {
 	}
 	if took, free := fill(t, s, 1), s.intake.proposed.all.free.Load(); took != 128 || free != mostBytes-128<<20 {
 		t.Errorf("once all had answered, one took %d MB, and left %d bytes", took, free)
+	}
+}
+
+func TestStuckGroupsWithTheLargestLayersLeaveASoundGroupItsShare(t *testing.T) {
+	if knownbug.StillFails(t, "the sound group took 0 MB") {
+		return
+	}
+	const stuck = 8
+	s := newStuckService(stuck + 1)
+	for number := range stuck {
+		layer := ofAMegabyte(number)
+		layer.unpackedBytes = 64<<20 - requestOverhead
+		_ = (&pass{Service: s, ctx: t.Context()}).propose(layer) // a fix may refuse it
+	}
+	if took := fill(t, s, stuck); took < leastShare>>20 {
+		t.Errorf("the sound group took %d MB", took)
 	}
 }
 

@@ -24,8 +24,11 @@ from freshet.node import ClusterPin
 from freshet.v1.lookup_pb2 import LookupManyRequest, LookupManyResponse
 
 _PREFACE = b"\xf6L1"
-#: Names this process's monotonic clock to every host. A forked child has the same clock, and so keeps the name.
-_CALLER_ID = secrets.randbits(64) | 1
+#: Names this process's monotonic clock to every host, and has the wall clock's lead at which that name ends.
+#: Copies that are restored from one snapshot have different uptimes, which under one name would look like a freeze.
+#: A restore shows as a step of the wall clock. A forked child has the same clock, and so keeps the name.
+_caller_name = (0, -(2**63))
+_LEAST_RESTORE_US = 1_000_000
 _HEADER = struct.Struct("<II")
 _REFUSED = 2**32 - 1
 _MAX_ANSWER_BYTES = 96 << 20
@@ -45,9 +48,12 @@ _MOST_SPARE_BYTES = 8 << 20
 
 def set_caller_clocks(request: LookupManyRequest) -> None:
     """They show a host that it has been frozen."""
-    request.caller_time_us = time.time_ns() // 1000
-    request.caller_id = _CALLER_ID
-    request.caller_uptime_us = time.monotonic_ns() // 1000
+    global _caller_name
+    request.caller_time_us = wall = time.time_ns() // 1000
+    request.caller_uptime_us = uptime = time.monotonic_ns() // 1000
+    if wall - uptime >= _caller_name[1]:
+        _caller_name = (secrets.randbits(64) | 1, wall - uptime + _LEAST_RESTORE_US)
+    request.caller_id = _caller_name[0]
 
 
 def timeout_us(seconds: float) -> int:

@@ -1,7 +1,9 @@
 import time
+from unittest.mock import Mock
 
 import numpy as np
 
+import freshet.direct
 import freshet.results
 from freshet.v1.lookup_pb2 import LookupManyRequest
 
@@ -22,3 +24,17 @@ def test_a_lookup_carries_the_callers_clock_and_is_answered_though_that_is_wrong
     assert {request.caller_time_us for request in sent} == {in_an_hour // 1000}
     assert len({request.caller_id for request in sent} - {0}) == 1
     assert all(began <= request.caller_uptime_us <= time.monotonic_ns() // 1000 for request in sent)
+
+
+def test_a_process_takes_a_new_name_only_when_it_may_have_been_restored_from_a_snapshot(monkeypatch):
+    def name_at(wall_hours, uptime_hours):
+        clock = Mock(time_ns=lambda: wall_hours * 3600 * 10**9, monotonic_ns=lambda: uptime_hours * 3600 * 10**9)
+        monkeypatch.setattr(freshet.direct, "time", clock)
+        request = LookupManyRequest()
+        freshet.direct.set_caller_clocks(request)
+        return request.caller_id
+
+    monkeypatch.setattr(freshet.direct, "_caller_name", (0, 0))
+    first = name_at(100, 1)
+    assert name_at(101, 2) == name_at(90, 3) == first != 0
+    assert name_at(110, 3) == name_at(111, 4) != first
