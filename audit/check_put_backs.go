@@ -61,7 +61,21 @@ func (v *findings) mayHaveBeenPutBack(receipt Seen, value uint64) bool {
 }
 
 // loserBefore returns the write, if any, whose put-back an answer can be. It prefers one that was acknowledged at the version before.
-func (v *findings) loserBefore(a Answer, s Seen) (loser *write) {
+func (v *findings) loserBefore(a Answer, s Seen) *write {
+	losers := v.losersBefore(a, s)
+	if len(losers) == 0 || !v.mayStillHave(s.Row, s.Hash, s.Version) {
+		return nil
+	}
+	for _, w := range slices.Backward(losers) {
+		if w.acked {
+			return w
+		}
+	}
+	return losers[0]
+}
+
+// losersBefore returns all the writes that may have lost to an answer's value, at the version before the answer's.
+func (v *findings) losersBefore(a Answer, s Seen) (losers []*write) {
 	i, isTaken := v.find(s.Row, s.Version-1)
 	for j := range v.writes[s.Row] {
 		w := &v.writes[s.Row][j]
@@ -69,14 +83,11 @@ func (v *findings) loserBefore(a Answer, s Seen) (loser *write) {
 		if !fits && (!isTaken || v.facts[s.Row][i].unsure) {
 			fits = v.mayHaveAnyVersion(w, s.Row) && w.Sent <= w.fencedAt
 		}
-		if fits && w.Sent <= a.Got && (loser == nil || w.acked) && v.mayLoseTo(w, s.Row, s.Hash) {
-			loser = w
+		if fits && w.Sent <= a.Got && v.mayLoseTo(w, s.Row, s.Hash) {
+			losers = append(losers, w)
 		}
 	}
-	if loser == nil || !v.mayStillHave(s.Row, s.Hash, s.Version) {
-		return nil
-	}
-	return loser
+	return losers
 }
 
 // learnPutBack makes a fact of an answer that is a put-back. It was published no earlier than the loser, and the first write of its value.
@@ -89,6 +100,10 @@ func (v *findings) learnPutBack(a Answer, s Seen, loser *write) {
 	}
 	if first > a.Got {
 		v.breach("published", "%s answered %v for %s at %s, before it was sent", v.Hosts[a.Host].Name, s, v.name(s.Row), seconds(a.Got))
+	}
+	// A write with no answer lands once. If no other can be the loser, it can neither lose again nor be served.
+	if loser.version == 0 && !v.rounded(s.Row) && len(v.losersBefore(a, s)) == 1 {
+		loser.version = s.Version - 1
 	}
 	i, _ := v.find(s.Row, s.Version)
 	v.facts[s.Row] = slices.Insert(v.facts[s.Row], i, fact{Seen: s, sent: first, known: a.Got, unsure: v.mayBeLost(min(first, loser.Sent), a.Got)})

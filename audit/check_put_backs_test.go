@@ -18,6 +18,9 @@ func TestAValueMayComeBackOnlyJustAfterAWriteThatOverlappedItsOwn(t *testing.T) 
 	}{
 		{"it is put back", []*Batch{winner, loser}, []Seen{{0, 21, won}}, true},
 		{"the loser had no answer", []*Batch{winner, write("far", 10, 14, lost, 0)}, []Seen{{0, 21, won}}, true},
+		{"the loser had no answer, and loses twice", []*Batch{winner, write("far", 10, 14, lost, 0)}, []Seen{{0, 21, won}, {0, 31, won}}, false},
+		{"the loser had no answer, and is served later", []*Batch{winner, write("far", 10, 14, lost, 0)}, []Seen{{0, 21, won}, {0, 30, lost}}, false},
+		{"two losers had no answer", []*Batch{winner, write("far", 10, 14, lost, 0), write("other", 10, 14, third, 0)}, []Seen{{0, 21, won}, {0, 31, won}}, true},
 		{"the winner had none", []*Batch{write("near", 11, 12, won, 0), loser}, []Seen{{0, 21, won}}, true},
 		{"two lost to it", []*Batch{winner, write("other", 10, 14, third, 15), loser}, []Seen{{0, 21, won}}, true},
 		{"a delete is put back", []*Batch{deleter, loser}, []Seen{{0, 25, 0}}, true},

@@ -2,7 +2,10 @@
 
 package main
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 // A resume lets a row be shown under one more version, which is the lowest of the new era. It excuses nothing else.
 func TestALossOrAStepBackwardIsCaughtAfterAResume(t *testing.T) {
@@ -88,5 +91,12 @@ func TestOneCommandRaisesAFurtherEraOnlyInAGroupThatLostItsWord(t *testing.T) {
 				t.Errorf("%s: %d eras are allowed, and %d give %q", c.name, c.eras, shown, v.breaches["published"])
 			}
 		}
+	}
+}
+
+func TestOneRestartExcusesNoLeaderThatResumesInALoop(t *testing.T) {
+	loop := slices.Repeat([]loggedResume{{0, 1}}, 20)
+	if further := furtherResumes([]resumer{{during: loop, elections: []int{0, 1}}, {started: true, starts: 1}, {}}, 0); further != 5 {
+		t.Errorf("four lives and one election excuse %d further resumes", further)
 	}
 }

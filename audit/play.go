@@ -42,6 +42,7 @@ type run struct {
 	stopWriters  func()
 	acknowledged sync.Map     // By writer, when the last batch to be acknowledged was sent.
 	answered     sync.Map     // By readerID, when that Reader's last whole answer was asked for.
+	hasReleases  atomic.Bool  // The base model may have another release than base.
 	originUnread atomic.Bool  // The origin is not to be swept.
 	dropping     atomic.Bool  // The stepped table is not to be written.
 	buried       atomic.Int64 // How much of the graveyard has been deleted.

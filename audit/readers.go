@@ -127,6 +127,14 @@ func split(values []byte, lengths []uint32, count int) (each [][]byte) {
 // With no revision a ready host may refuse it for not being live, and such a refusal would say nothing of the bound or of /readyz.
 const firstRevision = 1
 
+// revisionOfBase is what sweeps and scans send. Until there is another release they send none, so a ready host must serve base to such a caller.
+func (r *run) revisionOfBase() uint64 {
+	if r.hasReleases.Load() {
+		return firstRevision
+	}
+	return 0
+}
+
 // sweepHost asks a host for all of its rows, again and again. It asks more often while it is refused,
 // and most often just after a start, so that it gets the first answers that the host gives.
 func (r *run) sweepHost(n *node) {
@@ -141,7 +149,7 @@ func (r *run) sweepHost(n *node) {
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 		defer cancel()
-		request := &freshetv1.LookupRequest{Table: r.withRelease(r.model.tables[table].name), Ids: r.model.ids(rows), ReleasesRevision: firstRevision}
+		request := &freshetv1.LookupRequest{Table: r.withRelease(r.model.tables[table].name), Ids: r.model.ids(rows), ReleasesRevision: r.revisionOfBase()}
 		sent := r.now()
 		response, err := freshetv1.NewLookupServiceClient(l).Lookup(ctx, request)
 		got := r.now()
@@ -224,7 +232,7 @@ func (r *run) scanHost(n *node) {
 		}
 		ctx, cancel := context.WithTimeout(r.ctx, 3*time.Second)
 		a := Answer{Kind: scan, Host: n.host, Table: random.IntN(ballastTable), Sent: r.now()}
-		request := &freshetv1.ScanRequest{Table: r.withRelease(r.model.tables[a.Table].name), PageSize: 500, ReleasesRevision: firstRevision}
+		request := &freshetv1.ScanRequest{Table: r.withRelease(r.model.tables[a.Table].name), PageSize: 500, ReleasesRevision: r.revisionOfBase()}
 		for {
 			page, err := freshetv1.NewLookupServiceClient(l).Scan(ctx, request)
 			if err != nil {

@@ -34,6 +34,7 @@ func (r *run) switchReleases(random *rand.Rand, meanwhile func()) {
 	}
 	defer r.inBackground(meanwhile)()
 
+	r.hasReleases.Store(true)
 	command := func(args ...string) bool {
 		r.fault("release-"+args[0], args[1:])
 		return r.insist("P88", append([]string{"release"}, args...)...)

@@ -46,23 +46,43 @@ func (r *run) loggedResumes(n *node) (resumes []loggedResume) {
 	return resumes
 }
 
+var electionLine, startLine = regexp.MustCompile(` msg=leading group=(\d+) `), regexp.MustCompile(` msg=started `)
+
+// loggedUpsets returns how often an origin node has started, and the group of each election that it has won.
+func (r *run) loggedUpsets(n *node) (starts int, elections []int) {
+	log, _ := os.ReadFile(filepath.Join(r.out, n.name+".log"))
+	for _, match := range electionLine.FindAllSubmatch(log, -1) {
+		elections = append(elections, get(strconv.Atoi(string(match[1]))))
+	}
+	return len(startLine.FindAll(log, -1)), elections
+}
+
 // resumer is what one origin node did before one `freshet resume`, and during it.
 type resumer struct {
 	before, during []loggedResume
 	ended, started bool // What became of its process meanwhile.
+	starts         int
+	elections      []int // The group of each that it won.
 }
 
 // watchResume is called as that command begins. The function that it returns is called at its end.
 func (r *run) watchResume() func() []resumer {
 	nodes := r.origins()
 	lives, before := make([]*process, len(nodes)), make([][]loggedResume, len(nodes))
+	startsBefore, electionsBefore := make([]int, len(nodes)), make([][]int, len(nodes))
 	for i, n := range nodes {
 		lives[i], before[i] = n.alive(), r.loggedResumes(n)
+		startsBefore[i], electionsBefore[i] = r.loggedUpsets(n)
 	}
 	return func() (resumers []resumer) {
 		for i, n := range nodes {
 			life := n.alive()
-			resumers = append(resumers, resumer{before[i], r.loggedResumes(n)[len(before[i]):], lives[i] != nil && life != lives[i], life != nil && life != lives[i]})
+			during := r.loggedResumes(n)[len(before[i]):]
+			starts, elections := r.loggedUpsets(n)
+			resumers = append(resumers, resumer{
+				before: before[i], during: during, ended: lives[i] != nil && life != lives[i], started: life != nil && life != lives[i],
+				starts: starts - startsBefore[i], elections: elections[len(electionsBefore[i]):],
+			})
 		}
 		return resumers
 	}
@@ -71,6 +91,7 @@ func (r *run) watchResume() func() []resumer {
 // furtherResumes returns how many eras beyond the first one command began in a group.
 // The command asks again if its word is lost with a leader, or with a member that restarts. Otherwise a second era is a breach.
 // A node can be killed between its entry and its line, and then the eras of the others' lines have a gap.
+// The word can be lost once in each election, and once for each life of a member, since even its first may have begun just before.
 func furtherResumes(resumers []resumer, group int) int {
 	inGroup := func(resumes []loggedResume) (lines, lastEra int) {
 		for _, each := range resumes {
@@ -80,13 +101,14 @@ func furtherResumes(resumers []resumer, group int) int {
 		}
 		return lines, lastEra
 	}
-	var logged, killedSilent, leaders, eraBefore, eraAfter int
+	var logged, killedSilent, leaders, eraBefore, eraAfter, losses int
 	restarts := false
 	for _, node := range resumers {
 		_, before := inGroup(node.before)
 		lines, after := inGroup(node.during)
 		eraBefore, eraAfter = max(eraBefore, before), max(eraAfter, after)
 		logged, leaders, restarts = logged+lines, leaders+min(lines, 1), restarts || node.ended || node.started
+		losses += 1 + node.starts + count(node.elections, func(won int) bool { return won == group })
 		if lines == 0 && node.ended {
 			killedSilent++
 		}
@@ -95,5 +117,5 @@ func furtherResumes(resumers []resumer, group int) int {
 		return 0
 	}
 	gap := max(eraAfter-eraBefore-logged, 0)
-	return logged + min(gap, killedSilent) - 1
+	return min(logged+min(gap, killedSilent)-1, losses)
 }
