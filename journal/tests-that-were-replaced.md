@@ -535,3 +535,109 @@ No skip was added: CI skips the same 18 tests. Each new expected failure runs, a
 
 **Arguments that no fix exists.** None of the four moves a bug out of the known issues. Those of bugs [130](bugs/130-frozen-origin-node.md) and [134](bugs/134-waits-again-after-a-resume.md) hold for today's evidence, and each names an untried fix with more.
 That of [124](bugs/124-empty-relays-as-witnesses.md) holds only if the hosts have lost their folders too, and leaves a refusal. That of [128](bugs/128-resume-lets-a-host-go-backward.md) leaves a resume that gives every row a new version.
+
+## Changes from 4783cbfe to bbf1eae2
+
+**Checked** by a model that wrote none of them. Comparing the names of the two commits' tests shows 27 that are gone: 16 of the old rule for late writes, one of the ledger, and ten of Python, five of which were expected to fail.
+
+### The old rule for late writes
+
+[Tickets](tickets.md) replaced it. Three of today's tests below are **new**, since the progress of several pipelines had lost its exact cover. The simulation allows a call eight rounds, and has only four calls for each writer.
+The first two fail if another write can refuse a second copy, and the third if that copy loses its ticket.
+
+| removed | it asserted | today |
+|---|---|---|
+| `TestWritersThatDeleteEachOthersRowsClearTheirBacklogsInAFewRoundsEach` | Eight writers with 32 batches each all land within 24 rounds, beside a near writer that deletes their rows. | **New:** `TestWritersThatDeleteEachOthersRowsClearTheirBacklogsWithTheirSecondCopies`. It allows two rounds. |
+| `TestWritersThatWaitForEachOthersDeletesGoByAge` | Two such writers land within five rounds. | The first case of that test. Nobody waits now, so age plays no part. |
+| `TestBatchesThatCannotLandOvertakeNobody` | A delete behind a refused batch keeps no write out, and both pipelines land within five rounds. | **New:** `TestBatchesThatCannotLandKeepNobodyOut`, in two rounds. Such a delete may now cost a first copy, on purpose: see `TestARequestThatIsRefusedStillOvertakesOthers`. |
+| `TestADeadTrainerHoldsUpOnlyDeletesOfItsRowsAndOnlyBriefly` | It holds up only deletes of its rows, briefly, and does not land over one. | **New:** `TestADeadTrainersTicketHoldsUpNobodyAndRanksBelowLaterDeletes`. |
+| `TestASlowTrainerThatSharesAHotRowIsNotStarvedAndNeverLandsOverIt` | On paths of 1 ms to 15 s, the first copy is refused, and the second lands and yields. | `TestASlowTrainerThatSharesAHotRowLandsWithItsSecondCopyAndItsTicket`, on the same paths. It repeats each 100 times, and not 1,000. |
+| `TestASlowTrainerIsNotStarvedByDeletesAndNeverLandsOverOne` | Beside deletes it needs at most three copies, and never undoes one. | That test's case of deletes allows two. `TestABeatenRowIsPutBackUnderTheNextVersionAndItsRetryGetsTheSameAnswer` checks that the delete stays. |
+| `TestASlowTrainerNeverYieldsToTheCreationOfARowAndIsNotStarvedByIt` | It yields to no new row, since a host may have said "not found" at the version that it would be given. | A beaten write now has a version of its own. `TestNoWriteIsAcknowledgedAtAVersionAtWhichItsRowWasNotFound` checks the promise on a real origin. |
+| `TestASecondCopyNeverYieldsToADeleteAndSeesWritesOfTheSameBytes` | A delete refuses a second copy, and writes of the same bytes take new versions meanwhile. | Neither applies. Their purpose is in `TestARowThatKeepsItsBytesKeepsItsVersionAndStillBeatsAnOlderTicket` and `TestASlowRequestLandsOverNoLaterWriteOfTheSameBytes`. |
+| `TestEveryWriteThatASecondCopyMayYieldToIsRewritten` | The same rewrites, at random, and that their record is forgotten. | Rewrites are gone. `TestWritersThatShareRowsAreOrderedThroughFaults` draws rounded tables with two values, and `TestAFloorOrANewTermEndsTicketsAndTheirClaims` checks the forgetting. |
+| `TestSlowRequestsHaveNobodyRewriteRowsThatNobodyShares` | A slow request gives no other row a new version. | `TestARowKeepsItsVersionBesideASlowRequestForOtherRows`, and the stricter `TestContentionForOneRowGivesNoOtherRowANewVersion`. |
+| `TestAYieldedRowIsNeverOrderedBeforeItsWritersEarlierBatch` | A writer's second batch never ranks below its first. | `TestAPublishInheritsTheRankOfItsWritersEarlierOne`, and the simulation's check that a writer's versions never fall. |
+| `TestARefusalExcusesNoRequestThatWasSentBeforeIt` | Both copies of a killed trainer's request are refused. | `TestATicketExcusesNoCopyThatWasSentBeforeItAndIsNotRenewed`. |
+| `TestARaceForRowsExcusesNoRequestFromBeforeAnOpening` | An opening and a read shut out a second copy. | `TestABarrierShutsOutEarlierRequestsEvenWithATicket`. |
+| `TestAnOpeningShutsOutEarlierRequestsAndStarvesNobody` | They shut out only that table's requests, once, and the next import waits for the second copy. | That test, and `TestConstantComparisonsStarveNoSlowTrainerAndWaitOnlyBrieflyForADeadOne`. It is now the third copy that gets through. That is slower, and as safe. |
+| `TestAReadWaitsForADeadTrainerOnlyUntilItsSecondCopyCannotLand` | That wait ends if the trainer is dead. | The same test's case of a killed trainer. The barrier that is then raised shuts its copy out. |
+| `TestAReadWaitsForAStalledRequestThatHasJoinedTheLog` | A read waits until such a request has been answered. | The wait moved to package `intake`: `TestAReadGoesOnOnlyOnceAStalledRequestHasBeenApplied`. |
+
+### Runs and checkpoints
+
+| removed | it asserted | today |
+|---|---|---|
+| `TestATableKeepsItsRunsUntilTheyAreReplacedOrRolledBack` | The ledger lists a table's runs, and a replacement or a rollback ends them. | A table has one run, in the catalog: `TestARollbackBringsBackTheRunOfItsRestorePoint`. It is stricter, since a rollback must bring the earlier run back. |
+| `test_a_fixed_seed_is_refused_after_a_rollback_into_its_run` | What its name says. | `test_a_rollback_into_a_run_accepts_its_checkpoints_and_no_seed_or_later_run` has all its steps, and two more checks. |
+| `test_a_table_is_refused_though_the_origin_lacks_the_rows_of_its_excerpt` | One row at the origin is enough to refuse a seed. | `test_a_table_is_refused_though_the_origin_has_only_one_of_its_rows`, with the same body. Excerpts are gone. |
+| `test_fresh_weights_resemble_no_others_though_their_columns_begin_alike` | The test of signs is not fooled. | That test is gone. Seeds are refused in `test_other_random_weights_are_refused_and_an_older_checkpoint_is_not`. |
+| `test_checkpoints_from_before_and_between_mirrors_are_of_their_run` | A checkpoint from before the first mirror is accepted, and so is one that another process has trained with no mirror. | `test_a_job_may_load_train_and_save_before_it_attaches` and `test_a_checkpoint_from_between_two_mirrors_is_of_their_run` cover the first, where the saving process attaches. **The second is reversed** by `test_a_checkpoint_of_a_fork_that_no_mirror_has_had_is_refused`. That is the stated price of [proofs](proof-of-descent.md), and the changelog and the known issues have it. |
+| `test_a_loaded_reader_that_is_not_refreshed_refuses_at_the_bound` | What its name says, in C. | The case `expired` of `test_neither_towers_nor_rows_are_handed_over_past_the_bound` runs the same check. |
+| `test_a_checkpoint_is_accepted_though_a_copy_of_the_live_model_was_trained_with_no_mirror`, `test_a_checkpoint_is_accepted_though_it_was_trained_with_no_mirror_after_a_load_by_hand` | Expected to fail: both were refused. | The refusal is now demanded, by the cases "its copy" and "its weights" of the test of forks. |
+| `test_a_checkpoint_is_accepted_though_its_run_was_first_published_without_a_name`, `test_a_checkpoint_is_accepted_though_its_moving_average_was_published_first`, `test_a_checkpoint_is_accepted_though_a_table_was_frozen_in_the_first_ones` | Expected to fail, likewise. | Only one of their four cases was kept, in `test_the_checkpoint_of_a_model_is_refused_if_only_a_copy_of_it_was_ever_mirrored`. The **new** `test_one_replace_lets_in_a_run_that_was_saved_with_no_mirror_though_others_published` has the others. It checks that the refusal changes nothing, and that its remedy works. |
+
+So five expected failures became demanded refusals. Those programs are still refused, and the known issues say so.
+
+### The audit, the lab and the lanes
+
+Nothing in `lab` changed. `lanes` only gained a package and three timings.
+
+| what changed | verdict |
+|---|---|
+| `published` allows a put-back. | **Weaker than the rule, and made strict.** A loser with no answer was never used up. It excused any number of put-backs, and its own value could still be served afterwards. In an exact table it now takes the version before the put-back, if no other write can be the loser. Both plants passed before, and are in `TestAValueMayComeBackOnlyJustAfterAWriteThatOverlappedItsOwn`. With several possible losers, none is used up, since that would need a matching. |
+| `absent`, `export`, `durable`, `rescued` and the check of rollbacks pass over a write that may have been beaten. | Forced by put-backs. The write must overlap another writer's that landed first, and no answer may have had its value. Each check still holds the row to every other write. |
+| The plain client takes a reading from each answer. | It follows the manual of `4783cbfe`, which asks for the last reading. No checker changed. |
+| Nodes run with no capabilities in every scenario, and the checker `killed` is new. | Stricter. The origin goes unread only in the new scenario. |
+| In `lifecycle`, a rollback over eight or more loads may ask for `--force`, and an export of such a time may lack its receipt. | Looser, but only to a limit that the manual of `4783cbfe` states: 16 openings and closings. Eight loads are 16. The rows are compared as before. It may ask or not, where the product asks only if it would delete rows. |
+| `lifecycle` begins with 70 loads on each side of a backup. | More is covered. The later rounds draw other steps from the same seed. |
+
+### The guarantees
+
+| what changed | verdict |
+|---|---|
+| A version may be that of a put-back. | As agreed. The section on shared rows adds promises, and the sentence on late publishes is unchanged. |
+| The same bytes no longer take a new version after contention. | Stronger. |
+| No call of a ranker ends with a tower or a kept row past the bound. | Stronger. |
+| The fault model lost the plain `Publish` in a freeze, and the incomplete salvage. | Stronger. |
+| "What nothing records" lost the checkpoints of other runs, and gained a model that is reset by hand. | **Weaker.** `4783cbfe` refuses such a model, so there is evidence. It is now the open [bug 1750](bugs/1750-reset-model-replaces-the-live-one.md), with an expected failure. The behaviour has not been restored. |
+
+## Earlier easings, judged again
+
+A reading of the whole journal listed 27 tests, checkers and promises that had been eased before `4783cbfe`. A model that made none of those changes judged these.
+
+### Made strict again
+
+| what was eased | now |
+|---|---|
+| The audit allowed any number of resumes once an origin node had restarted. | It counts starts and elections in the nodes' logs, and allows one further resume for each election of the group and each life of a member. `TestOneRestartExcusesNoLeaderThatResumesInALoop` gives 20 resumes, of which 19 further ones were excused, and five are now. |
+| The audit's sweeps and scans sent a revision in every scenario, because `together` had read `base` while it was not live. | They send none until the scenario plays releases. So a ready host must again serve `base` to a plain caller. While releases are played they still send one, and only other tests check the lease of a switch. |
+| `test_each_remedy_gives_the_trainers_scores` passed over any `ValueError`. | Each case has a cluster of its own, and no `ValueError` is excused. It also runs with the real checks of runs and options. |
+
+With those changes and the stricter put-backs, `cold-starts`, `chaos-direct`, `restore-host` and `releases` held on seed 175001, in one run each, with 1,647 put-backs. The other scenarios were not played.
+
+### Eased for a good reason
+
+| what was eased | why it may stay |
+|---|---|
+| `torchrec_accepted.py` waits through a refusal. | It passes over only the refusal of an earlier case's options, which is right until the new receipt arrives. The scores and the time are the same. |
+| `snapshots` completes `base` first. | Otherwise an import must ask before it deletes, as the manual says. |
+| `converge` makes up three reads of a silent partition. | It judges the same values. How fast the origin answers is not its subject. |
+| `durable` passes over a backup's row under a resume's version. | Only if the write that came back may have been lost, and nobody has published that version. `TestALossOrAStepBackwardIsCaughtAfterAResume` plants the neighbouring cases. |
+| Two tests of rescues wait past a load's last moment. | That moment has its own expected failure, `TestASalvageWithALoadsLastRowProvesItsReceipt`. |
+| `TestARestoreThatIsKilledBeforeItsSwitchServesNoOtherRelease` stops its host. | A host may answer from the empty cluster until it hears of the import, within the bound. |
+| The promise on unchanged rows excused contention anywhere in a table. | Tickets took that clause out. |
+
+### Still weaker
+
+| what was eased | verdict |
+|---|---|
+| `crowd`, `slow-origin` and both overloads warm their memory first. | Nothing shows that the old form was wrong: a new machine is an ordinary place to start. Nor is it shown that warming helps. They were not played without it, since the check had two cores. [The results](../docs/results.md#overload) now state the condition. |
+| `origin-overload` has no timeout, a usual load of 0.3 for 0.5, and a longer run. | The burst is the same, at three times the best rate. With a timeout, no origin that serves in order could fail no row, so that limit was wrong. But the old form also found that the origin did not recover after the burst, and nothing tests that now. It needs six cores, and was not played. The results state these conditions too. |
+| `TestAFillsTailNeedsNoBacklogAndEndsInForwarding` publishes once during the fill, and not twice. | The old form was run again, and fails in all three cases, only because "its tail outgrew its catch-up". Each publish rewrites the table, and a tail that takes more bytes than its fill is given up by design. So the demand for no setback was wrong, but the workload need not have gone. With one setback allowed, the old workload passes every other check. It is yet to be added as a second case. |
+| `tangle` excuses Asia's relays. | Its faults keep five minutes of rows from relays that are ten behind, so they must refuse at the bound, and the strict form was wrong. But the excuse lasts for the whole run, since the lab cannot excuse a node for a span. It was not played. |
+| The mirror's tests on a GPU attach only to an empty origin, and `lifecycle` lets one command ask or not. | Less is covered. The first needs a GPU, and the second a model of receipts that knows more. |
+| The three tests of a cold start demand the wait for a dead relay. | They stay until that bug is fixed. It has an expected failure. |
+
+**Not reached:** the larger layout and the timing of rows in the runs at scale; the audit's `readyz` and `partial`; the lab's restored deletes; the options that most PyTorch tests patch out; the two tests of memory and garbage;
+the expected failure of bug 113; the tests of the relay's log; the five tests on cores of their own; the longer waits and the surviving mutants of [bug 304](bugs/304-failures-that-were-discarded.md); and the earlier additions to promise 4, the fault model and the manual.

@@ -682,6 +682,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1761: [A `Ranker` failed if its model cast a fixed module in each call](1761-call-that-casts-a-fixed-module.md)
 - 1762: [`load_state_dict` raised inside a compiled step](1762-load-inside-a-compiled-step.md)
 - 1763: [A ranker stays behind for a table that is not new](1763-ranker-stays-for-a-table-that-is-not-new.md) (open)
+- 1750: [A model that was reset by hand replaces the live one](1750-reset-model-replaces-the-live-one.md) (open)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
@@ -926,4 +927,3 @@ Each file tells its story as it stood when it was written, so it may call a test
 - [A wide `networks` entry locked another site out of its own nodes](wide-network-locks-a-site-out.md)
 - [A wrapper that calls no hook can be published half way through its step](wrapper-without-hooks.md)
 - [The members' comparison left out the writers](writers-not-compared.md)
-- 1750: [A model that was reset by hand replaces the live one](1750-reset-model-replaces-the-live-one.md) (open)
