@@ -13,6 +13,6 @@ This may also be why the full `crowd` collapses on a new machine.
 **Fix.** A node whose cores are full takes only half a second's work at a time, and [slows its trainers while its senders are behind](../an-origin-that-does-not-collapse.md).
 With `--size 256MB --speed 400` on six busy cores, 69% of the rows then crossed in shared blocks, and the worst delivery was 5.0 s. At half that speed it had been 29% and 19 s, on cores that were busier still.
 
-**Open.** With 1,024 trainers on 32 full cores, rows waited up to 7 and 10 s, against a limit of 5. The throttle has been made quicker since, and has not been measured again.
+**Open.** With 1,024 trainers on 32 full cores, rows waited up to 7 and 10 s, against a limit of 5. With [a shorter window](../overload-and-the-price-of-a-row.md) the worst of seven runs there was 4.5 s.
 
 **Tests.** `TestTrainersAreSlowedGentlyWhileTheFeedsLackCPUAndNeverStopped` and `TestASenderIsBehindOnlyIfItLeavesItsLinkUnusedWhileRowsWait` cover the two halves. Only the lab joins them, and there is no expected failure.

@@ -625,6 +625,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1341: [A stalled group stopped its leader's other groups](1341-stalled-group-stops-its-leaders-other-groups.md)
 - 1344: [A stalled group logged its rows twice](1344-stalled-group-logs-its-rows-twice.md)
 - 1345: [`Submit` stayed blocked with nothing waiting](1345-submit-stays-blocked-with-nothing-waiting.md)
+- 1346: [The origin takes far less than a thousand trainers offer](1346-overload-makes-a-row-dearer.md) (fixed in part)
 - 1347: [Rows waited out a beat on a quiet relay](1347-rows-wait-out-a-beat-on-a-quiet-relay.md)
 - 1680: [A leader was called sick for its followers' stall](1680-leader-is-blamed-for-its-followers.md)
 - 1681: [A lane's window grew on a round trip that flattered its path](1681-a-window-grew-on-a-flattering-round-trip.md)
