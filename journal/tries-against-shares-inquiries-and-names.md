@@ -19,7 +19,7 @@ All three came with the fix of 1264, and refused or delayed lookups. None gave a
 ## Alarms that were probably false
 
 - **The first form of the load's script** lost 19 to 37 rows in three loads of four, and more in a run that also read before the hosts had caught up. It gave the load's thread 0.7 s to begin, on starved cores, and a batch that begins first is rightly replaced. Once it waited for the load's place, nothing was lost. But the failed runs did not record which batch had lost, so that cause is inferred.
-- **The checker of whole records** was a copy from before [put-backs](tickets.md), and reported over a thousand rows of `bbf1eae2` too. It was taught them in two steps. Three runs (174001, 174003 and 174004) had only the first step, and still reported 74 to 131 rows each. The seven that were read were put-backs of a delete, or of a killed trainer's copy, and the rest were not read. Nobody else has checked the new rule.
+- **The checker of whole records** was a copy from before [put-backs](tickets.md), and reported over a thousand rows of `bbf1eae2` too. It was taught them in two steps. Three runs (174001, 174003 and 174004) had only the first step, and still reported 74 to 131 rows each. The seven that were read were put-backs of a delete, or of a killed trainer's copy, and the rest were not read. With both steps, 174001 and 174003 were played again for 90 s, and had no breach. Nobody else has checked the new rule.
 
 ## The tests that changed
 
