@@ -515,6 +515,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1700: [The work stayed with a stand-in that could not do it all](1700-work-stays-with-an-overworked-stand-in.md)
 - 1701: [A relay on a bad path was not found sick while both relays were robbed](1701-theft-hides-a-bad-path.md)
 - 1702: [An import returned while the sibling's rows were piling up](1702-import-returns-while-rows-pile-up.md)
+- 1770: [After an answer had stalled for 30 s, its connection stayed open and mute](1770-connection-stays-open-and-mute.md)
 - 1161: [A slow stand-in kept seven groups, because too many of its peers were unwell](1161-slow-stand-in-keeps-its-groups.md)
 - 1162: [The warning of lost large packets outlasts the fault by a minute](1162-warning-outlasts-lost-packets.md) (open)
 - 1170: [A publisher with many open calls gets its refusals slowly](1170-refusals-come-one-at-a-time.md)

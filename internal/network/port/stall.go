@@ -9,7 +9,7 @@ import (
 // is the only way to free the answers that it has not read.
 const stallTimeout = 30 * time.Second
 
-// deadlineConn fails a write that stalls. gRPC's keepalive would do that too, but it
+// deadlineConn closes a connection on which a write stalls. gRPC's keepalive would do that too, but it
 // reads the wall clock, and closes every connection when that is set back.
 type deadlineConn struct {
 	net.Conn
@@ -20,5 +20,10 @@ func (c deadlineConn) Write(p []byte) (int, error) {
 	if err := c.SetWriteDeadline(time.Now().Add(c.timeout)); err != nil {
 		return 0, err
 	}
-	return c.Conn.Write(p)
+	written, err := c.Conn.Write(p)
+	if err != nil {
+		// gRPC expects reads to fail too. They do not after a deadline, so it would take requests and never answer one.
+		_ = c.Close()
+	}
+	return written, err
 }
