@@ -164,6 +164,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An origin that does not collapse](an-origin-that-does-not-collapse.md)
 - [Overload and the price of a row](overload-and-the-price-of-a-row.md)
 - [How much a leader may have in flight](appends-in-flight.md)
+- [Slow followers give way](slow-followers-give-way.md)
 - [Slow machines among many](slow-machines-among-many.md)
 - [Remembering slow machines](remembering-slow-machines.md)
 - [A thousand tables, and a relay's restart](many-tables-and-quick-restarts.md)
