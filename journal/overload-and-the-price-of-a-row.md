@@ -39,6 +39,10 @@ Other work shared the machine, whose speed drifted by half. The pairs ran in tur
 A row costs about 10 µs there when nobody is held back. The first three remedies alone (`72e3df7f`) gave, in a worse hour, 173,000, 180,000 and 185,000 against 175,000, 158,000 and 174,000, with worst deliveries of 1.1, 0.8 and 0.2 s against 15.6, 8.1 and 3.7.
 So those bought mostly freshness, and the other three the rate. The six were not timed one by one.
 
+**Other scenarios,** on the same six cores. `origin-overload` passed on `72e3df7f`. On `ce7710a2` it served 1.30 of its rate, drained in 59 s and delivered within 0.44 s, but **failed** for want of a recovery.
+By mistake another run had been started on its cores for its last minutes, and it has not been played again. `slow-origin` needs more than six cores. On `ce7710a2` it failed once with a p99 of 1.2 s, and passed once with 61 ms.
+The one run of `bbf1eae2` failed with 2.7 s, but it was the one that shared those cores.
+
 ## On 32 cores
 
 These are all the runs, on two fresh virtual machines of AMD EPYC cores, with the build that prints. The hosts had other tenants, and no run had a violation. **All failed.** `bbf1eae2` was not run beside them.
