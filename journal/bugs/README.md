@@ -931,3 +931,4 @@ Each file tells its story as it stood when it was written, so it may call a test
 - [A wide `networks` entry locked another site out of its own nodes](wide-network-locks-a-site-out.md)
 - [A wrapper that calls no hook can be published half way through its step](wrapper-without-hooks.md)
 - [The members' comparison left out the writers](writers-not-compared.md)
+- 1750: [A model that was reset by hand replaces the live one](1750-reset-model-replaces-the-live-one.md) (fixed in part)

@@ -556,15 +556,48 @@ def test_a_run_that_began_as_a_copy_of_the_live_model_and_was_reset_is_another(p
     restarted_from(publisher, other.state_dict()).expect_refusal()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a reset is taken for training")
+RESETS = {
+    "reset_parameters": lambda layer: layer.reset_parameters(),
+    "data": lambda layer: layer.weight.data.normal_(std=0.02),
+    "truncated": lambda layer: nn.init.trunc_normal_(layer.weight),
+    "then_cast": lambda layer: (layer.reset_parameters(), layer.double().float()),
+}
+
+
+@pytest.mark.parametrize("reset", RESETS)
 @pytest.mark.parametrize("was", ["mirrored", "loaded"])
-def test_a_model_that_was_reset_by_hand_is_refused(publisher, was):
+def test_a_model_that_was_reset_by_hand_is_refused(publisher, was, reset):
     trainer = Trainer(publisher, 1)
     checkpoint = trainer.run(10, other_run="replace")
     if was == "loaded":
         trainer = restarted_from(publisher, checkpoint)
     for layer in trainer.users, *trainer.tower:
-        layer.reset_parameters()
+        RESETS[reset](layer)
+    trainer.expect_refusal()
+    trainer.load_state_dict(checkpoint)
+    trainer.run(1)
+
+
+def test_a_model_keeps_its_run_through_draws_of_some_rows_or_of_other_tensors(publisher):
+    trainer = restarted_from(publisher, Trainer(publisher, 1).run(10, other_run="replace"))
+    nn.init.normal_(trainer.users.weight[:10])
+    copy.deepcopy(trainer.users).reset_parameters()
+    for noisy in (
+        torch.vmap(add_noise, randomness="different"),
+        torch.compile(add_noise, backend="eager", fullgraph=True),
+    ):
+        noisy(torch.zeros(2, 500, 8))
+    trainer.run()
+
+
+def add_noise(rows):
+    return rows + rows.clone().normal_()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="1750: a copy is taken for training")
+def test_a_model_that_was_overwritten_by_hand_is_refused(publisher):
+    trainer = restarted_from(publisher, Trainer(publisher, 1).run(10, other_run="replace"))
+    trainer.users.weight.data.copy_(torch.randn(500, 8))
     trainer.expect_refusal()
 
 
