@@ -6,6 +6,6 @@
 
 **Cause.** A session that left the log while it was connected got a backlog of its own. The relay looked up every row of the last minute for each such host, under the partition's write lock and before the ration applied. It then recorded each imported row for each of them.
 
-**Fix.** The backlog is gone. Such a session keeps only an epoch, and waits for [a round](../rounds-in-place-of-backlogs.md). In the same case the relays then fell 0.5 s behind, and the healthy hosts 0.1 s.
+**Fix.** The backlog is gone. Such a session keeps only an epoch, and waits for [a round](../rounds-in-place-of-backlogs.md). In the same case the relays then fell 0.5 s behind, and the healthy hosts 0.1 s. In a second run, on a much busier machine, they fell 3.9 and 4.0 s behind.
 
 **Tests.** `TestHostsThatAreTooSlowHoldUpNeitherTheirRelayNorAnother` fails at `bbf1eae2`, where the relay keeps 3,985 rows for one host. `TestHostsThatAreOffTheLogCostTheirRelayNothingWhileTheyWait` needs the new code to compile, and so was not seen to fail first.
