@@ -686,6 +686,10 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1761: [A `Ranker` failed if its model cast a fixed module in each call](1761-call-that-casts-a-fixed-module.md)
 - 1762: [`load_state_dict` raised inside a compiled step](1762-load-inside-a-compiled-step.md)
 - 1763: [A ranker stays behind for a table that is not new](1763-ranker-stays-for-a-table-that-is-not-new.md) (open)
+- 1750: [A model that was reset by hand replaces the live one](1750-reset-model-replaces-the-live-one.md) (fixed in part)
+- 1820: [The wrapped draws slowed and broke other code](1820-the-wrapped-draws-harm-other-code.md) (fixed in part)
+- 1821: [A sound restart was refused for a draw](1821-a-sound-restart-is-refused-for-a-draw.md)
+- 1822: [A caller's new name hid a freeze that its connection showed](1822-a-new-name-hides-a-freeze.md)
 - 1750: [A model that was reset by hand replaces the live one](1750-reset-model-replaces-the-live-one.md) (open)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
@@ -931,4 +935,3 @@ Each file tells its story as it stood when it was written, so it may call a test
 - [A wide `networks` entry locked another site out of its own nodes](wide-network-locks-a-site-out.md)
 - [A wrapper that calls no hook can be published half way through its step](wrapper-without-hooks.md)
 - [The members' comparison left out the writers](writers-not-compared.md)
-- 1750: [A model that was reset by hand replaces the live one](1750-reset-model-replaces-the-live-one.md) (fixed in part)

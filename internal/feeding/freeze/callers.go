@@ -56,7 +56,9 @@ func (d *Detector) Doubts(connection *Clock, now time.Duration, reading CallerRe
 	lost := d.lost.load()
 	if reading.Wall != 0 {
 		own := d.follow(&known.wall, now, reading.Wall-now-lost)
-		byWall = Jump{By: min(byWall.By, own.By), SeenAt: min(byWall.SeenAt, own.SeenAt)}
+		if !connection.renamed.Load() {
+			byWall = Jump{By: min(byWall.By, own.By), SeenAt: min(byWall.SeenAt, own.SeenAt)}
+		}
 	}
 	offset := reading.Uptime - now - lost
 	// A reading that has waited for a paused process is too low. As a baseline, it would make the next one look like a freeze of that length.
@@ -83,7 +85,9 @@ func (cs *callers) find(connection *Clock, now time.Duration, id uint64) *caller
 	if id == 0 {
 		return nil
 	}
-	if last := connection.lastCaller.Load(); last != nil && last.id == id && now-last.heardAt.load() < sweepCallersEvery {
+	if last := connection.lastCaller.Load(); last != nil && last.id != id {
+		connection.renamed.Store(true)
+	} else if last != nil && now-last.heardAt.load() < sweepCallersEvery {
 		return last
 	}
 	cs.mu.Lock()

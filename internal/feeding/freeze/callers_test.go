@@ -52,6 +52,24 @@ func TestACallerThatWasFrozenTooShowsItOnceNTPHasSetItsClock(t *testing.T) {
 	m.expectDoubtsOf("after the step", CallerReading{Wall: m.real, ID: 1, Uptime: time.Minute}, time.Hour)
 }
 
+// A client takes a new name when its wall clock steps ahead.
+func TestANewNameTakesNoDoubtFromAnOldConnection(t *testing.T) {
+	m, connection := newSettledMachine(t), new(Clock)
+	for range 2 {
+		m.Doubts(connection, m.boot, CallerReading{Wall: m.real - time.Hour, ID: 1, Uptime: m.real})
+		m.catchUp()
+	}
+	m.Doubts(connection, m.boot, CallerReading{Wall: m.real - time.Hour, ID: 1, Uptime: m.real})
+	m.freeze(30 * time.Minute)
+	for range 2 {
+		byWall, _ := m.Doubts(connection, m.boot, CallerReading{Wall: m.real - 59*time.Minute, ID: 2, Uptime: m.real})
+		if byWall.By.Round(time.Second) != 31*time.Minute {
+			t.Errorf("the doubt is %v", byWall.By)
+		}
+		m.mark()
+	}
+}
+
 func TestAFastCallerIsDoubtedOnlyAtItsFirstContact(t *testing.T) {
 	m := newSettledMachine(t)
 	m.expectDoubts("at first", 1, time.Hour, time.Hour)

@@ -29,6 +29,8 @@ type Clock struct {
 	baseline baseline
 	// lastCaller is the one that last named itself on this clock's connection; see callers.go.
 	lastCaller atomic.Pointer[caller]
+	// renamed says that the connection has had two names. The later one may lack what the connection has seen, so it lessens no doubt.
+	renamed atomic.Bool
 
 	mu   sync.Mutex
 	read bool

@@ -559,6 +559,7 @@ def test_a_run_that_began_as_a_copy_of_the_live_model_and_was_reset_is_another(p
 RESETS = {
     "reset_parameters": lambda layer: layer.reset_parameters(),
     "data": lambda layer: layer.weight.data.normal_(std=0.02),
+    "transposed": lambda layer: layer.weight.dim() == 2 and nn.init.normal_(layer.weight.t()),
     "truncated": lambda layer: nn.init.trunc_normal_(layer.weight),
     "then_cast": lambda layer: (layer.reset_parameters(), layer.double().float()),
 }
@@ -592,6 +593,39 @@ def test_a_model_keeps_its_run_through_draws_of_some_rows_or_of_other_tensors(pu
 
 def add_noise(rows):
     return rows + rows.clone().normal_()
+
+
+def test_a_table_may_grow_by_a_draw_into_which_its_rows_are_copied(publisher):
+    first = Trainer(publisher, 1, "resized")
+    checkpoint = first.run(10, other_run="replace", extra_rows="delete")
+    trainer = Trainer(publisher, 2, "resized")
+    trainer.load_state_dict(checkpoint)
+    first.run(10)
+    trainer.users.weight.data, trainer.users.num_embeddings = torch.empty(600, 8), 600
+    trainer.users.reset_parameters()
+    trainer.users.weight.data[:500] = checkpoint["users.weight"]
+    trainer.run()
+    first.run(other_run="replace", extra_rows="delete")
+
+
+def test_a_table_that_grew_under_its_mirror_and_was_then_reset_is_refused(publisher):
+    trainer = Trainer(publisher, 1)
+    trainer.users.weight.data = trainer.users.weight.data[:400].clone()
+    options = {"other_run": "replace", "extra_rows": "delete"}
+    with freshet.torch.attach(publisher, [], trainer.modules_by_table, **options) as mirror, mirror.step():
+        trainer.users.weight.data = torch.randn(500, 8)
+    trainer.users.reset_parameters()
+    trainer.expect_refusal()
+
+
+def test_a_layer_may_draw_its_noise_into_a_buffer_before_attach(publisher):
+    first, trainer = Trainer(publisher, 1), Trainer(publisher, 2)
+    for each in first, trainer:
+        each.tower[0].register_buffer("noise", torch.zeros(200))
+    trainer.load_state_dict(first.run(10, other_run="replace"))
+    trainer.tower[0].noise.normal_()
+    trainer.train_for(1)
+    trainer.run()
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="1750: a copy is taken for training")

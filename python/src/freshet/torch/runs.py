@@ -24,7 +24,7 @@ from torch.nn.utils.parametrizations import _SpectralNorm
 from freshet.proofs import digest_of_all, draw_name
 from freshet.table import Table
 from freshet.torch.digests import digest_of
-from freshet.torch.draws import is_all_of, listen_to_draws
+from freshet.torch.draws import DrawWatch
 from freshet.torch.moments import untraced
 from freshet.torch.writes import is_plain, writes_to
 
@@ -36,7 +36,6 @@ _DIGESTED = torch.float16, torch.bfloat16, torch.float32, torch.float64
 class _Mark:
     """What is known of one module's own weights."""
 
-    module: weakref.ref[nn.Module]
     #: By weight, the runs that it descends from.
     names: dict[str, Set[int]] = field(default_factory=dict)
     #: The weights that the last load has filled.
@@ -57,7 +56,7 @@ _marks: dict[int, _Mark] = {}
 
 def _mark_of(module: nn.Module) -> _Mark:
     if id(module) not in _marks:
-        _marks[id(module)] = _Mark(weakref.ref(module))
+        _marks[id(module)] = _Mark()
         weakref.finalize(module, _marks.pop, id(module), None).atexit = False
     return _marks[id(module)]
 
@@ -134,7 +133,6 @@ class ModuleLineage:
             saved.add(module)
             return may_name
 
-        listen_to_draws(_note_draw)
         listeners = [(part, functools.partial(hear, id(part))) for part in self._modules]
         for (part, name), names in zip(self._homes, self.names(), strict=True):
             _mark_of(part).names[name] = {*names, run}
@@ -146,6 +144,8 @@ class ModuleLineage:
         finally:
             for part, listener in listeners:
                 del _mark_of(part).mirrors[listener]
+            for part, name in self._homes:
+                _draws.watch(part, name)
 
     def leave(self, name: int) -> None:
         for part in self._modules:
@@ -173,8 +173,6 @@ def _note_load(module: nn.Module, given: Mapping[str, object], metadata: Mapping
     mark, named = _mark_of(module), metadata.get(_KEY)
     named = named if type(named) is list and mark.written.isdisjoint(named) else []
     names = set(mark.mirrors.values() or named)
-    if names:
-        listen_to_draws(_note_draw)
     if not mark.mirrors and len(named) == 2:  # a fork's
         names.add(_with_digests(named[1], module, given))
     for name, weight in weights_of(module).items():
@@ -183,15 +181,17 @@ def _note_load(module: nn.Module, given: Mapping[str, object], metadata: Mapping
             mark.names[name], mark.own_name = names if fits else frozenset(), None
             if fits:
                 mark.loaded.add(name)
+            if mark.names[name]:
+                _draws.watch(module, name)
 
 
-def _note_draw(tensor: torch.Tensor) -> None:
+def _note_draw(module: nn.Module, name: str) -> None:
     """A weight that is drawn anew descends from no run. Under a mirror that is an edit, which the mirror judges."""
-    for mark in list(_marks.values()):
-        if not mark.mirrors and any(mark.names.values()) and (module := mark.module()) is not None:
-            for name, weight in weights_of(module).items():
-                if is_all_of(tensor, weight):
-                    mark.names[name] = frozenset()
+    if not (mark := _mark_of(module)).mirrors:
+        mark.names[name] = frozenset()
+
+
+_draws = DrawWatch(_note_draw)
 
 
 def _listen() -> None:
