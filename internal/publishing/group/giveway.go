@@ -15,6 +15,8 @@ import (
 const (
 	// promptTrip is the longest that a needed append should take. From steadyTrip up to that, the rate stays as it is.
 	promptTrip, steadyTrip = 300 * time.Millisecond, 200 * time.Millisecond
+	// longTrip is where the rate of a node that no group needs stops rising. It leaves room for a disk that is slow for each write, however small.
+	longTrip = time.Second
 	// adjustEvery has room for a heartbeat of every leader.
 	adjustEvery = 2 * beatEvery
 	// A node is strained for strainedFor after it has lowered its rate, and has no rate at all after waryFor.
@@ -93,8 +95,8 @@ func (w *giveWay) adjust(now time.Duration, members int, isLeading bool) {
 		w.rate, w.loweredAt = max(w.rate/2, leastRate), now
 		w.lowerings++
 	case w.rate == 0 || delay > steadyTrip:
-	case w.usualTrip() > promptTrip: // no group needs the node, but one that came to would find a long queue
-	case calm > waryFor:
+	case w.usualTrip() > longTrip: // no group needs the node, but one that came to would find a long queue
+	case calm > waryFor && w.usualTrip() <= promptTrip:
 		w.rate, w.lowerings = 0, 0
 	default:
 		growth, delay := 0.1, max(delay, w.usualTrip())
