@@ -625,6 +625,8 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1332: [Slow hosts' backlogs make a relay stop for memory](1332-slow-hosts-fill-their-relays-memory.md)
 - 1341: [A stalled group stopped its leader's other groups](1341-stalled-group-stops-its-leaders-other-groups.md)
 - 1342: [Two slow followers starved the few groups that needed them](1342-slow-followers-starve-groups.md) (fixed in part)
+- 1800: [A node with slow writes never caught up, though no group needed it](1800-slow-writes-never-catch-up.md)
+- 1801: [A node with slow writes gives up copies for no gain while a group needs it](1801-slow-writes-cost-copies.md) (open)
 - 1343: [A returning follower made its leader read the disk under the node's lock](1343-log-is-read-under-the-lock.md)
 - 1344: [A stalled group logged its rows twice](1344-stalled-group-logs-its-rows-twice.md)
 - 1345: [`Submit` stayed blocked with nothing waiting](1345-submit-stays-blocked-with-nothing-waiting.md)
