@@ -284,6 +284,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against mirrors, rankers and settings](tries-against-mirrors-and-rankers.md)
 - [Tries against the last fixes](tries-against-the-last-fixes.md)
 - [Tries against the relays' log](tries-against-the-relays-log.md)
+- [Tries against relays' verdicts, readiness beside a busy layer, and the beat](tries-against-verdicts-and-stalled-answers.md)
 - [Tries against the memory stop](tries-against-the-memory-stop.md)
 - [Tries against the origin's capacity, packed entries and moved rows](tries-against-the-origins-capacity.md)
 - [Tries against layers' memory, the relays' log and the deaf listener](tries-against-layers-logs-and-listeners.md)

@@ -9,7 +9,7 @@ Any other was found sick in its turn, and the two took turns of doubling length.
 
 ## The rule
 
-If the stand-in's connection fails, and the relay that lost the work takes a full load of padding, the verdict is withdrawn ([`move_back.go`](../internal/feeding/health/move_back.go)). Neither is then blamed for that failure for twice as long as last time.
+If the stand-in's connection fails, and the relay that lost the work takes a full load of padding, the verdict is withdrawn ([`move_back.go`](../internal/feeding/health/move_back.go)). Neither is then blamed for that failure for twice as long as last time. The first such hold [is short](bugs/1772-sick-stand-in-is-excused-too-long.md).
 It applies if the stand-in has failed ever since the move, or says that it is only busy. One that was well with all the work and fails later has a fault of its own, and loses its work as before.
 
 This replaces the tenure for stalls, in which the relays took turns, and the rule that put off a trial during one. It needs no new measurement or message.

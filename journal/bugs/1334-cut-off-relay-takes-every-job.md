@@ -10,4 +10,4 @@
 
 **Fix.** The relay that reaches more of its siblings keeps the jobs, and readiness and the name only break a tie. A cut from a sibling that has a verdict itself is also no longer a symptom, or a verdict that was given before all the complaints had arrived would never end.
 
-**Test.** `TestARelayThatIsCutFromBothItsSiblingsIsTheOneFoundSick`, in the simulation, cuts off each of the three. It failed before the fix. No test covers the second rule by itself.
+**Test.** `TestARelayThatIsCutFromBothItsSiblingsIsTheOneFoundSick`, in the simulation, cuts off each of the three. It failed before the fix. `TestARelayRecoversThoughItIsCutFromASiblingThatIsSick` covers the second rule.

@@ -190,7 +190,9 @@ func (j *Judge) hasSymptoms(now time.Duration, r *record) bool {
 			return true // it might pass a probe all the same, since padding needs no decoding
 		}
 		complains := sibling.connection.Report.About(r.name).Own || r.connection.Report.About(sibling.name).Own
-		return complains && !sibling.state.verdictInForce()
+		// A stand-in that does not get this sender's rows either is the likelier cause.
+		standInFails := r.evidence.concernsIntake() && sibling.failing.Lasts()
+		return complains && !sibling.state.verdictInForce() && !standInFails
 	})
 }
 

@@ -51,8 +51,13 @@ func (j *Judge) moveBackIfNoBetter(now time.Duration, r *record) {
 			continue
 		}
 		j.log.Info("moving a sick relay's work did not help", "relay", other.name, "to", r.name)
+		last := other.moved.hold
+		if last.began == last.until {
+			// The first hold is short. The time that the other relay took to mend is no measure of the work.
+			last.began = max(last.began, now-j.probeLength())
+		}
 		// A relay takes its work back only after a comparison with its sibling, and looks well until then.
-		other.moved = handedOver{settled: now + j.firstBackoff(), hold: other.moved.hold.next(now, j.trialLength())}
+		other.moved = handedOver{settled: now + j.firstBackoff(), hold: last.next(now, j.trialLength())}
 		r.moved = other.moved
 		j.beginTrial(now, other)
 	}

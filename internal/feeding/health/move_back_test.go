@@ -1,8 +1,11 @@
 package health
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // shareWork has each relay keep up with its own work, or with padding, and fall behind with the work of both.
@@ -60,5 +63,77 @@ func TestAMoveThatNeverHelpsIsTriedLessAndLess(t *testing.T) {
 	})
 	if c.changes > 20 || moved > 2*target {
 		t.Errorf("the work was moved %d times, and was with the sibling for %v", c.changes, moved)
+	}
+}
+
+// Another sender still feeds the first relay, whose rows pile up at the stand-in's slow card. That is no symptom of the first (bug 1771).
+func TestWorkMovesBackThoughRowsPileUpAtTheStandIn(t *testing.T) {
+	c := newCourt(t)
+	c.run(target)
+	c.a.Reading = lossy
+	for len(c.sick()) == 0 {
+		c.run(tick)
+	}
+	c.b.Reading, c.b.Report.Complaints = trickle, []Complaint{{Relay: "a", Own: true}}
+	c.run(6*c.judge.symptomTimeout, c.loaded(&c.a, c.unlessSick("a"), full))
+	if !c.unlessSick("a")() {
+		t.Errorf("the mended relay has no work, and its sibling takes a tenth of its rows: %v", c.judge.Verdicts())
+	}
+}
+
+func TestARelayRecoversThoughItIsCutFromASiblingThatIsSick(t *testing.T) {
+	c := newCourt(t)
+	third := Peer{Name: "c", Site: "east", Reading: full, Report: &Report{Siblings: []string{"a", "b"}, Ready: true}}
+	c.a.Report.Siblings, c.b.Report.Siblings = []string{"b", "c"}, []string{"a", "c"}
+	run := func(length time.Duration, reading Reading) {
+		for end := c.now + length; c.now < end; c.now += tick {
+			c.loaded(&c.b, c.unlessSick("b"), reading)()
+			c.judge.Step(c.now, []Peer{c.a, c.b, third})
+		}
+	}
+	run(target, full)
+	run(target, lossy)
+	c.expect(0, "b")
+
+	cutFrom := func(relay string) Complaint {
+		return Complaint{Relay: relay, Own: true, Unreachable: true, NoHosts: true}
+	}
+	c.a.Report.Complaints, c.b.Report.Complaints = []Complaint{cutFrom("c")}, []Complaint{cutFrom("c")}
+	third.Report.Complaints = []Complaint{cutFrom("a"), cutFrom("b")}
+	run(3*target, full)
+	c.expect(0, "c")
+}
+
+// The stand-in has had a fault of its own ever since the move. How long the other took to mend says nothing of the work (bug 1772).
+func TestASickStandInIsNotExcusedForAsLongAsItsSiblingWasSick(t *testing.T) {
+	c := newCourt(t)
+	c.run(target)
+	c.a.Reading = lossy
+	for len(c.sick()) == 0 {
+		c.run(tick)
+	}
+	c.b.Reading = trickle
+	c.run(3*target/2, c.loaded(&c.a, c.unlessSick("a"), stalled))
+	c.run(target, c.loaded(&c.a, c.unlessSick("a"), full))
+	if sick := c.sick(); !slices.Equal(sick, []string{"b"}) {
+		t.Errorf("%v are sick, a minute after the first relay was mended", sick)
+	}
+}
+
+// The cut has healed. Rows still pile up at the stand-in, but now because of its own card.
+func TestARelayThatWasCutOffTakesOverFromAStandInWithASlowCard(t *testing.T) {
+	if knownbug.StillFails(t, "the mended relay has no work") {
+		return
+	}
+	c := newCourt(t)
+	c.run(target)
+	c.cutApart(19, 0)
+	c.run(target)
+	c.expect(1, "a")
+	c.a.Report.Complaints = nil
+	c.b.Reading, c.b.Report.Complaints = trickle, []Complaint{{Relay: "a", Own: true}}
+	c.run(10*target, c.loaded(&c.a, c.unlessSick("a"), full))
+	if !c.unlessSick("a")() {
+		t.Errorf("the mended relay has no work, and its sibling takes a tenth of its rows: %v", c.judge.Verdicts())
 	}
 }
