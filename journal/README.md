@@ -60,6 +60,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The order of a publisher's batches](the-order-of-a-publishers-batches.md)
 - [A cache outside the model is judged where it is read](caches-outside-the-model.md)
 - [Calls are traced, and not captured](capture-or-trace.md)
+- [Tries against the search for caches](tries-against-the-search-for-caches.md)
 - [No rule by behaviour finds every stale cache, or every checkpoint of another run](no-rule-by-behaviour.md)
 - [Tries at breaking the mirror, the import and the ranker](tries-against-the-adapters.md)
 - [Tries at breaking fills, tails and positions](tries-against-relays-and-hosts.md)

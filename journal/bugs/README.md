@@ -685,6 +685,9 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1710: [Rows in a global variable passed for a mask](1710-rows-pass-for-a-mask.md)
 - 1711: [Making a `Ranker` took half a minute if its model named `TensorDict`](1711-making-a-ranker-takes-a-minute.md)
 - 1712: [A global mask that followed a lookup had every call traced](1712-mask-after-a-lookup-traces-every-call.md)
+- 1780: [A cache in another file of an installed package was served stale](1780-caches-in-installed-packages-are-served.md)
+- 1781: [Counters and windows of latencies were refused as caches](1781-metrics-are-refused-as-caches.md)
+- 1782: [An empty list of errors, or a lazy client, had every call traced](1782-empty-variables-trace-every-call.md)
 - 1720: [A long table of sines from another device is refused](1720-long-table-of-sines-refused.md) (open)
 - 1760: [A restart left out rows that had never expired](1760-restart-leaves-out-rows-that-never-expired.md)
 - 1761: [A `Ranker` failed if its model cast a fixed module in each call](1761-call-that-casts-a-fixed-module.md)

@@ -1,5 +1,6 @@
 """Numbers that a call takes from weights may be used, logged or kept in self, and not be cached outside the model."""
 
+import collections
 import contextlib
 import copy
 import cProfile
@@ -197,6 +198,45 @@ def scales_in_python_and_watches_its_latency(model, x):
     return scales_and_watches_its_latency(model, x * math.exp(model.bias.item()))
 
 
+def scales_in_python_and_keeps_its_first_start(model, x):
+    scores = x * math.exp(model.bias.item())
+    STATS["first"] = min(STATS.get("first", math.inf), time.monotonic())
+    return scores
+
+
+COUNTS = collections.Counter()
+
+
+def scores_in_numpy_and_counts_first_and_later_calls(model, x):
+    scores = torch.from_numpy(x.numpy() @ model.weight.detach().numpy().T)
+    COUNTS[len(COUNTS) > 0] += 1
+    return scores
+
+
+class Timer:
+    def __init__(self):
+        self.ends = []
+
+    @contextlib.contextmanager
+    def time(self):
+        yield
+        self.ends.append(time.monotonic())
+
+
+TIMER = Timer()
+
+
+def scales_in_python_under_a_timer(model, x):
+    with TIMER.time():
+        return x * math.exp(model.bias.item())
+
+
+def scales_in_python_and_logs_its_mean_latency(model, x):
+    scores = scales_in_python_and_watches_its_latency(model, x)
+    logging.debug("the mean latency is %s", sum(LATENCIES) / len(LATENCIES))
+    return scores
+
+
 AT_LARGE = pytest.mark.xfail(
     strict=True, raises=ValueError, reason="1257: a cache of the weight is kept in the same way"
 )
@@ -208,12 +248,17 @@ AT_LARGE = pytest.mark.xfail(
     [
         scales_and_watches_its_latency,
         names_its_scale_and_keeps_its_slowest_call,
-        pytest.param(scales_in_python_and_watches_its_latency, marks=AT_LARGE),
+        scales_in_python_and_watches_its_latency,
+        scales_in_python_and_keeps_its_first_start,
+        scores_in_numpy_and_counts_first_and_later_calls,
+        scales_in_python_under_a_timer,
+        pytest.param(scales_in_python_and_logs_its_mean_latency, marks=AT_LARGE),
     ],
 )
 def test_a_metric_that_is_read_back_after_a_weight_was_taken_is_served(ranker, retrain, score, mode):
     LATENCIES.clear()
     STATS.clear()
+    COUNTS.clear()
     with mode():
         ranker(score, X)
     trained = retrain()
@@ -469,6 +514,57 @@ def test_a_cache_of_small_integers_raises(ranker, retrain):
         ranker(score, X)
 
 
+def test_a_cache_of_ids_that_only_say_where_to_add_raises(ranker, retrain):
+    kept = []
+
+    def score(model, x):
+        if len(kept) == 0:
+            kept.extend(model.weight[0].topk(2).indices.tolist())
+        scores = x[0].clone()
+        scores[kept] += 1
+        return scores
+
+    ranker(score, X)
+    retrain()
+    ranker.refresh()
+    with pytest.raises(ValueError, match=REFUSAL):
+        ranker(score, X)
+
+
+ERRORS, CLIENT = [], None
+
+
+def client():
+    global CLIENT
+    if CLIENT is None:
+        CLIENT = logging.getLogger("alerts")
+    return CLIENT
+
+
+def keeps_its_first_errors(model, x):
+    if x.isnan().any() and len(ERRORS) < 10:
+        ERRORS.append(x.shape)
+    return plain(model, x)
+
+
+def alerts_through_a_lazy_client(model, x):
+    if x.isnan().any():
+        client().error("an input is no number")
+    return plain(model, x)
+
+
+@pytest.mark.parametrize("score", [keeps_its_first_errors, alerts_through_a_lazy_client])
+def test_an_empty_variable_that_can_be_no_cache_costs_no_lasting_trace(ranker, retrain, monkeypatch, score):
+    ranker(score, X)
+    trained = retrain()
+    ranker.refresh()
+    with torch.no_grad():
+        for _ in range(2):
+            ranker(score, X)
+        monkeypatch.delattr(freshet.torch.Ranker, "_call_traced")
+        assert torch.equal(ranker(score, X), trained(score, X))
+
+
 def test_a_cache_in_an_object_that_is_only_called_for_its_effects_raises(ranker, retrain):
     class Scaler:
         scale = None
@@ -489,6 +585,47 @@ def test_a_cache_in_an_object_that_is_only_called_for_its_effects_raises(ranker,
     ranker.refresh()
     with pytest.raises(ValueError, match=REFUSAL):
         ranker(score, X.clone())
+
+
+class Settings:
+    scale = None
+
+    def give(self, model):
+        if self.scale is None:
+            self.scale = model.bias.item()
+        model.scale = self.scale
+        return contextlib.nullcontext()
+
+
+@pytest.mark.parametrize(
+    "is_a_block",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="1247: a log is called in the same way"
+            ),
+        ),
+    ],
+)
+def test_a_cache_in_an_object_that_hands_its_number_to_the_model_raises(ranker, retrain, is_a_block):
+    settings = Settings()
+
+    def in_a_block(model, x):
+        with settings.give(model):
+            return x * model.scale
+
+    def by_a_statement(model, x):
+        settings.give(model)
+        return x * model.scale
+
+    score = in_a_block if is_a_block else by_a_statement
+    ranker(score, X)
+    retrain()
+    ranker.refresh()
+    with pytest.raises(ValueError, match=REFUSAL):
+        ranker(score, X)
 
 
 def keeps_a_list(model, kept, _):

@@ -5,6 +5,7 @@ import copy
 import functools
 import gc
 import importlib
+import itertools
 import sys
 import threading
 import types
@@ -853,6 +854,83 @@ def test_an_installed_layer_that_computes_names_is_not_traced_and_its_cache_rais
     ranker(score, False)
     with pytest.raises(ValueError, match=REPLACED):
         ranker(score, True)
+
+
+STORE = """
+KEPT, ELSEWHERE = {}, {}
+
+
+def cached(make):
+    return KEPT.setdefault(0, make())
+
+
+class Store:
+    kept = {}
+
+    def cached(self, make):
+        return self.kept.setdefault(0, make())
+
+
+class Front:
+    def cached(self, make):
+        return ELSEWHERE.setdefault(0, make())
+
+
+STORE, FRONT = Store(), Front()
+"""
+LAYERS = """
+from .store import FRONT, STORE, cached
+
+
+def by_a_function(make):
+    return cached(make)
+
+
+def by_an_object(make):
+    return STORE.cached(make)
+
+
+def by_a_method(make):
+    return FRONT.cached(make)
+"""
+BEYOND_REACH = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="1780: that search would take seconds"
+)
+
+
+@pytest.mark.parametrize("is_a_number", [False, True])
+@pytest.mark.parametrize(
+    ("way", "is_large"),
+    [
+        *itertools.product(["by_a_function", "by_an_object"], [False, True]),
+        ("by_a_method", False),
+        pytest.param("by_a_method", True, marks=BEYOND_REACH),
+    ],
+)
+def test_a_cache_in_another_file_of_an_installed_package_raises(
+    reader, publish, tmp_path, monkeypatch, way, is_large, is_a_number
+):
+    """Only untraced calls use the tensor. Traced calls use the number, but show nothing of that."""
+
+    def score(model, uses_it):
+        bias = model.layer.bias.detach()
+        return X * cached(bias.item if is_a_number else bias.clone) if uses_it else None
+
+    package = tmp_path / "site-packages" / f"installed_{way}_{is_large}_{is_a_number}"
+    package.mkdir(parents=True)
+    (package / "__init__.py").write_text(LAYERS)
+    (package / "store.py").write_text(STORE)
+    (package / "rest.py").write_text("#" * 2**20 * is_large)
+    monkeypatch.syspath_prepend(package.parent)
+    cached = getattr(importlib.import_module(package.name), way)
+    publish(Scoring())
+    ranker = ranker_of(reader, Scoring())
+    for uses_it in is_a_number, is_a_number, True:
+        ranker(score, torch.tensor(uses_it))
+    publish(Scoring())
+    ranker.refresh()
+    with pytest.raises(ValueError, match=REPLACED):
+        [ranker(score, torch.tensor(uses_it)) for uses_it in (False, False, True)]
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="1247: only a traced call would show it")

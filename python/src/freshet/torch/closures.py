@@ -16,17 +16,21 @@ import functools
 import gc
 import importlib.util
 import itertools
+import pathlib
 import sys
 import types
 import weakref
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import Any
 
+import numpy as np
 import torch
 from torch import nn
 from torch.nn.utils.weight_norm import WeightNorm
 
 from freshet.torch.storages import addresses
+
+_Referents = Callable[[Any], Iterable[object]]
 
 ATTRIBUTES = ("LOAD_ATTR", "LOAD_METHOD")
 _CODE = (type, types.ModuleType, types.FunctionType, types.BuiltinFunctionType, types.FrameType)
@@ -34,8 +38,11 @@ _HOLDERS = (dict, list, tuple, set, frozenset, types.MappingProxyType, types.Met
 #: Their objects hold only what the user has put in them, as a deque, a cached function or a threading.local does.
 _HOLDER_MODULES = {"_thread", "collections", "functools", "weakref"}
 _METHOD_WRAPPERS = (property, staticmethod, classmethod)
+_MAY_BE_CACHES = (dict, list, float, np.ndarray, torch.Tensor)
 #: Their code cannot name the user's variables, and following it would lead to the whole process.
 _LIBRARIES = sys.stdlib_module_names | {"fbgemm_gpu", "freshet", "numpy", "torch", "torchrec"}
+#: An installed package with more source than this is a framework. A smaller one is searched whole, in a few ms.
+_FRAMEWORK_BYTES = 1 << 19
 #: Code that has any of these names may reach a variable whose name it computes.
 _COMPUTED_NAMES = {"globals", "eval", "exec", "__import__", "import_module", "__globals__", "_getframe"}
 
@@ -54,29 +61,72 @@ def within_reach(roots: Sequence[object], without: Iterable[object] = ()) -> lis
             [] if str(type(value).__module__).startswith("freshet.") else _referents(value) or gc.get_referents(value)
         )
 
-    return list(_reachable(list(roots), {id(each): each for each in without}, referents))
+    return list(_search(list(roots), roots[0], {id(each): each for each in without}, referents))
+
+
+def _search(start: object, model: object, seen: dict[int, object], referents: _Referents) -> Iterator[object]:
+    """It goes into frameworks last, and leaves out the packages that only they lead to, such as one for plots."""
+
+    def referents_in_packages(value: object) -> Iterable[object]:
+        if _is_code(value):
+            return referents(value) if _package_of(value) in packages or is_users(value, model) else []
+        if _is_in_framework(type(value), model):  # Its other objects would lead to most of the process.
+            return [type(value), *(each for each in values_of(value) if issubclass(type(each), _MAY_BE_CACHES))]
+        return referents(value)
+
+    packages: set[str] = set()
+    further: list[object] = []
+    for value in _reachable(start, seen, lambda each: [] if _is_in_framework(each, model) else referents(each)):
+        yield value
+        if _is_code(value):
+            packages.add(_package_of(value))
+            further += referents(value) if _is_in_framework(value, model) else []
+    if further:
+        yield from _reachable(further, seen, referents_in_packages)
 
 
 def _referents_short_of_frameworks(value: Any, model: object) -> Iterable[object]:
-    """Of installed packages it follows layers and functions, each within its own file. More would take minutes."""
+    """Of a framework's classes it follows the data, and the methods of layers. All methods would take minutes."""
+    if issubclass(type(value), type) and nn.Module not in value.__mro__ and _is_in_framework(value, model):
+        return [each for each in _referents(value) if not (callable(each) or hasattr(type(each), "__get__"))]
+    return _referents(value)
 
-    def is_near(other: Any) -> bool:
-        is_code = issubclass(type(other), (type, types.FunctionType))
-        return other.__module__ == value.__module__ if is_code else is_library(type(other).__module__)
 
-    if issubclass(type(value), type):
-        return _referents(value) if nn.Module in value.__mro__ or is_users(value, model) else []
-    is_installed = type(value) is types.FunctionType and not is_users(value, model)
-    return filter(is_near, _referents(value)) if is_installed else _referents(value)
+def _is_code(value: object) -> bool:
+    return issubclass(type(value), (type, types.FunctionType))
+
+
+def _is_in_framework(value: object, model: object) -> bool:
+    return _is_code(value) and _is_framework(_package_of(value)) and not is_users(value, model)
+
+
+def _package_of(code: Any) -> str:
+    return _module_of(code).partition(".")[0]
+
+
+def _module_of(code: Any) -> str:
+    return str(code.__globals__.get("__name__") if type(code) is types.FunctionType else code.__module__)
+
+
+@functools.cache
+def _is_framework(package: str) -> bool:
+    """What is not followed anyway, such as PyTorch, is none."""
+    folders = () if is_library(package) else getattr(sys.modules.get(package), "__dict__", {}).get("__path__", ())
+    files = (file for folder in filter(_is_installed, folders) for file in pathlib.Path(folder).rglob("*.py"))
+    sizes = (file.stat().st_size for file in files if file.exists())
+    return any(total > _FRAMEWORK_BYTES for total in itertools.accumulate(sizes))
+
+
+def _is_installed(path: object) -> bool:
+    return "site-packages" in str(path) or "dist-packages" in str(path)
 
 
 def is_users(code: Any, model: object) -> bool:
     """Whether a function or a class is from the program's own files, or from the package of the model's class."""
-    module = str(code.__globals__.get("__name__") if type(code) is types.FunctionType else code.__module__)
-    file = str(getattr(sys.modules.get(module), "__dict__", {}).get("__file__"))
-    is_installed = "site-packages" in file or "dist-packages" in file
+    module = _module_of(code)
+    file = getattr(sys.modules.get(module), "__dict__", {}).get("__file__")
     is_the_models = module.partition(".")[0] == type(model).__module__.partition(".")[0]
-    return not is_library(module) and (is_the_models or not is_installed)
+    return not is_library(module) and (is_the_models or not _is_installed(file))
 
 
 def users_functions(objects: Iterable[object], model: object) -> list[types.FunctionType]:
@@ -155,7 +205,8 @@ def _find_attributes(model: nn.Module, is_wanted: Callable[[object], bool]) -> I
     for path, part in model.named_modules():
         attributes = dict([*part._parameters.items(), *part._buffers.items()]) | vars(part)
         for name, value in [*attributes.items(), *class_attributes(type(part))]:
-            if not is_computed_for_each_call(part, name) and any(map(is_wanted, _reachable(value, seen, referents))):
+            reached = _search(value, model, seen, referents)
+            if not is_computed_for_each_call(part, name) and any(map(is_wanted, reached)):
                 yield f"{path}.{name}".lstrip(".")
 
 
@@ -165,9 +216,7 @@ def is_computed_for_each_call(layer: nn.Module, name: str) -> bool:
     return f"{name}_orig" in layer._parameters or any(type(each) is WeightNorm and each.name == name for each in hooks)
 
 
-def _reachable(
-    start: object, seen: dict[int, object], referents: Callable[[object], Iterable[object]]
-) -> Iterator[object]:
+def _reachable(start: object, seen: dict[int, object], referents: _Referents) -> Iterator[object]:
     pending = [start]
     while pending:
         value = pending.pop()

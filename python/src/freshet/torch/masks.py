@@ -69,7 +69,7 @@ class Shapes:
     def note_variables(self, variables: Variables, fixed: list[object]) -> None:
         """A list or a dict that has numbers or strings is taken for settings."""
         self.has_empty_variable = any(
-            _is_empty(each) and not any(each is listed for listed in fixed) for each in variables.read_and_written
+            _is_empty(each) and not any(each is listed for listed in fixed) for each in variables.may_be_caches
         )
         held = [*variables.only_read, *variables.only_written, *variables.read_and_written]
         contents = [values_of(each) for each in held if issubclass(type(each), (dict, list))]
