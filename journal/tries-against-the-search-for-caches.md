@@ -48,4 +48,5 @@ Whole searches of einops, Prometheus, loguru and tqdm take 2 to 5 ms. The limit 
 - A package outside `site-packages`, as under `pip install --target`, counts as the program's own. With einops there, every call is still traced.
 - A metric's timer that is a decorator counts as a read. So does `with TIMER.time():` under Python 3.14, whose bytecode differs.
 - A call that takes numbers from weights searches several times whenever it is traced.
-- PyTorch 2.11 to 2.13 were not run, and the cases that simulate 2.11 were not seen to fail.
+- Three threads that shared a growing table of rotary positions in `self` got a stray `ValueError` in one run. Perhaps one call replaced the table that a traced call had read. It was not repeated, and its age is unknown.
+- PyTorch 2.11 to 2.13 were not run. The cases of `test_a_read_inside_a_function_that_the_model_compiles_raises` that simulate 2.11 pass on 2.14 without the fix, so they do not guard it.
