@@ -518,6 +518,8 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1770: [After an answer had stalled for 30 s, its connection stayed open and mute](1770-connection-stays-open-and-mute.md)
 - 1771: [A mended relay stayed sick, because rows piled up at its stand-in's slow card](1771-mended-relay-stays-sick-for-its-stand-in.md) (fixed in part)
 - 1772: [A sick stand-in was excused for twice as long as its sibling had been sick](1772-sick-stand-in-is-excused-too-long.md)
+- 1810: [An overloaded origin took no dense layer](1810-layer-starves-behind-a-crowd.md)
+- 1811: [One model's crowd delays another's trainer for longer than it did](1811-crowd-delays-another-model.md) (open)
 - 1161: [A slow stand-in kept seven groups, because too many of its peers were unwell](1161-slow-stand-in-keeps-its-groups.md)
 - 1162: [The warning of lost large packets outlasts the fault by a minute](1162-warning-outlasts-lost-packets.md) (open)
 - 1170: [A publisher with many open calls gets its refusals slowly](1170-refusals-come-one-at-a-time.md)

@@ -163,6 +163,7 @@ func TestAnAuditBesideSharedBlocksRepairsNothing(t *testing.T) {
 
 func TestAnAuditWaitsForTheSharedBlocksAndDoesNotEndThem(t *testing.T) {
 	o := newSharingOrigin(t)
+	o.now += o.from.planner.Target() // since it counts from the start of the audit
 	o.commit()
 	o.east.sender.Audit()
 	o.east.send()

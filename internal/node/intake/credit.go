@@ -15,18 +15,22 @@ const quantum = 128 << 10
 // A batch needs all nodes, so every trainer would then go at the pace of its unluckiest stream.
 type credit struct{ bytes int64 }
 
-// enter is window.enter for the stream's next message.
-func (c *credit) enter(ctx context.Context, w *window, model partition.Model, bytes int64) (leave func(), err error) {
+// enter is window.enter for the stream's next message, which has so many requests.
+//
+// It owes at most a quantum for each. A dense layer would otherwise wait through the line eight times, and expire before its turn.
+func (c *credit) enter(ctx context.Context, w *window, model partition.Model, bytes int64, requests int) (leave func(), err error) {
 	if bytes == 0 || !w.hasWaiters() {
 		return w.enter(ctx, model, bytes)
 	}
 	bytes = min(bytes, mostCharged)
-	for leave = w.enterAtOnce(bytes); c.bytes < bytes; c.bytes += quantum {
+	owed := min(bytes, int64(requests)*quantum)
+	for leave = w.enterAtOnce(bytes); c.bytes < owed; c.bytes += quantum {
 		leave()
 		if leave, err = w.enterPaying(ctx, model, bytes, quantum); err != nil {
 			return nil, err
 		}
 	}
-	c.bytes -= bytes
+	c.bytes -= owed
+	w.throttle.room.free.Add(owed - bytes) // the throttle counts them all
 	return leave, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,7 +25,7 @@ func TestAFullWindowGivesStreamsEqualBytesWhateverTheirMessages(t *testing.T) {
 			streams.Go(func() {
 				var c credit
 				for {
-					leave, err := c.enter(ctx, w, noModel, bytes)
+					leave, err := c.enter(ctx, w, noModel, bytes, int(bytes/(13<<10)))
 					if err != nil {
 						return
 					}
@@ -42,6 +43,48 @@ func TestAFullWindowGivesStreamsEqualBytesWhateverTheirMessages(t *testing.T) {
 		streams.Wait()
 		if slices.Min(taken) < slices.Max(taken)*9/10 {
 			t.Errorf("streams with messages of %v bytes got %v", sizes[:4], taken)
+		}
+	})
+}
+
+// Each wait takes as long as all other streams need for a quantum, which can be seconds (bug 1810).
+func TestALayerWaitsThroughAFullWindowsLineOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const others = 20
+		node := twoModels{served: make(chan string)}
+		s := New(node, nil, nil, partition.Shape{Partitions: 1, Groups: 1}, nil)
+		s.window.room.free.Store(0)
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		var admitted atomic.Int64
+		for range others {
+			go func() {
+				for c := new(credit); ; admitted.Add(1) {
+					leave, err := c.enter(ctx, s.window, node.Table("").Config.Model, quantum, 1)
+					if err != nil {
+						return
+					}
+					s.window.charge(quantum)
+					leave()
+				}
+			}()
+		}
+		synctest.Wait()
+		receiving(s.newNodeStream(ctx), 2*mostCharged, &freshetv1.PublishToGroupRequest{Rows: &freshetv1.Rows{Table: "tower"}})
+		for isServed := false; !isServed; {
+			s.window.room.give(quantum)
+			synctest.Wait()
+			select {
+			case <-node.served:
+				isServed = true
+			default:
+			}
+		}
+		if admitted.Load() >= 2*others {
+			t.Errorf("%d streams got %d messages in before the layer", others, admitted.Load())
+		}
+		if paid := unthrottled - s.window.throttle.room.free.Load() - admitted.Load()*quantum; paid != mostCharged {
+			t.Errorf("the throttle was paid %d bytes for it", paid)
 		}
 	})
 }
