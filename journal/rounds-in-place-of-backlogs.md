@@ -127,7 +127,7 @@ These were planted once, and are not in `mutants/`, half of whose bugs must be i
 | `TestUnsentBasesGoBackToTheBacklogWithTheirFloors` | `TestRowsThatWereCodedAgainAndCannotBeDecodedAreSentRaw` |
 | `TestUnsentBasesAreLimitedAndFreed`, `TestOnlyAFavouredSessionForwardsBesideALongBacklogIfCodingAgainWouldCostMuch` | `TestABlockIsCodedAgainForOnlyAFewSessionsAndThenFreed` |
 | `TestOldRowsLeaveThoughBlocksAreAlwaysWaiting` | `TestAHostThatNeverGetsBackToTheLogIsStillToldOfProgress` |
-| `TestOneSessionCatchesUpThoughAllChangeFasterThanTheirTurns` | `TestSessionsCatchUpAFewAtATimeThoughAllChangeFasterThanTheirTurns`. All 24 must end, where one had to. But rows change at a sixth of the connection's rate and not a third, since four go at a time, and those that wait no longer need turns. |
+| `TestOneSessionCatchesUpThoughAllChangeFasterThanTheirTurns` | `TestSessionsCatchUpAFewAtATimeThoughAllChangeFasterThanTheirTurns`. All 24 must end, where one had to. But rows change at a sixth of the connection's rate and not a third, since four go at a time, and those that wait no longer need turns. That hid [a bug](bugs/1790-four-rounds-crowd-each-other-out.md). |
 | `TestAHostThatCannotDecodeALongTailComparesNextTime` | `TestAHostThatCannotDecodeALongTailGetsPastTheBlockInEverySession` |
 | `TestAFlippedBitInALoggedKeyEndsTheSessionsThatNeedIt` | `TestAFlippedBitInALoggedKeyIsMadeUpForByARound`, which also checks every row. |
 | `TestATailThatFallsBehindGoesToTheBacklog`, `TestATailPromisesNoChangeThatItLeftToTheBacklog`, `TestAHostComparesWhereTheLogCannotHaveAllThatItLacks` | Renamed to `TestATailThatFallsBehindIsLeftToARound`, `TestATailPromisesNoChangeThatItLeftToARowInNoBlock` and `TestAHostDoesNotRejoinWhereTheLogCannotHaveAllThatItLacks`. |

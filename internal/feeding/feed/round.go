@@ -113,7 +113,9 @@ func (s *Sender) appendRound(now time.Duration, pace Pace, scratch *Scratch, out
 			rows := s.encodeGathered(table, scratch)
 			out, r.sent = append(out, &wire.Message{Body: &wire.Message_Rows{Rows: rows}}), r.sent+int64(len(rows.Block))
 		}
-		left -= float64(s.worked-before+riderRows) / float64(most) // small tables share a turn
+		// A table with no changed row is work too. A turn that reported none would be the last until the next ping.
+		s.worked += riderRows
+		left -= float64(s.worked-before) / float64(most) // small tables share a turn
 	}
 	s.tail.gain(fillTurns * pace.Bytes)
 	if len(r.tables) == 0 {
@@ -130,6 +132,7 @@ func (s *Sender) endRound() {
 	if s.lagsFrom = 0; s.forwarding != offTheLog {
 		return
 	}
+	s.roomInVain = float64(r.sent) / float64(max(s.feed.partition.log.shortestBytes-r.logged, 1))
 	if s.roundsInVain++; s.outpaced {
 		s.lagsFrom = r.logged
 	}
@@ -137,3 +140,6 @@ func (s *Sender) endRound() {
 
 // RoundsInVain counts the rounds that have not brought the session back to the log.
 func (s *Sender) RoundsInVain() int { return s.roundsInVain }
+
+// RoomInVain returns the bytes of the last of those, over those of the blocks that were logged meanwhile in their shortest form.
+func (s *Sender) RoomInVain() float64 { return s.roomInVain }

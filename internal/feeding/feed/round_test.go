@@ -1,9 +1,11 @@
 package feed
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -62,6 +64,16 @@ func TestHostsThatAreOffTheLogCostTheirRelayNothingWhileTheyWait(t *testing.T) {
 	}
 }
 
+// In a mesh another feed does record each row, so the relay goes past every feed with it.
+func TestARelayThatFeedsAnotherRegionRecordsNothingForAHostThatIsOffTheLog(t *testing.T) {
+	r := newRegion(t)
+	host := r.newHostBehind()
+	r.relay.NewFeed(Options{Policy: priority.OldestFirst, Delta: true})
+	r.publish()
+	host.expectNoBacklog()
+	host.drain()
+}
+
 func TestASessionThatWaitsShowsThatItIsAlive(t *testing.T) {
 	r := newRegion(t)
 	host := r.newHostBehind()
@@ -114,6 +126,43 @@ func TestAHostThatWasAwayForLongerThanTheLogIsSentOnlyWhatChanged(t *testing.T) 
 		r.host.raw = 0
 		r.host.expectOnlyForwarded()
 	}
+}
+
+// Bug 1791. A session gets another turn at once only if its last one sent or did something.
+func TestARoundReportsItsWorkOnSmallTablesThatHaveNotChanged(t *testing.T) {
+	r := newRegion(t)
+	for i := range 1000 {
+		id := row.NewTable(fmt.Sprint("small-", i), row.FP16, 128)
+		r.relay.Merge(r.relay.Rows.Table(id), row.Row{Key: 1, Version: r.version + 1, Value: make([]byte, id.Width())}, Arrival{})
+	}
+	host := r.local(r.relay, newDeltaPair(t).to)
+	host.check = func() {}
+	host.settle()
+	r.passTime(time.Minute, r.relay)
+	host.sender.leaveLog(outrunByLog)
+	for turn := 0; !host.sender.Forwarding(); turn++ {
+		host.sender.TakeWork()
+		if host.turn(); host.sender.round != nil && host.sender.TakeWork() == 0 {
+			t.Fatalf("turn %d reports no work, and %d tables are left", turn, len(host.sender.round.tables))
+		}
+	}
+}
+
+// Such a table is neither in the fill, which was planned when the session opened, nor in its tail, which begins with its turn.
+func TestAFillThatHadToWaitBringsATableThatCameMeanwhile(t *testing.T) {
+	r := newRegion(t)
+	to := newDeltaPair(t).to
+	receiver, request := to.Subscribe()
+	to.AskToRejoin(request)
+	receiver.AskForFill(request)
+	r.relay.KeepLog()
+	sender := r.relay.NewFeed(Options{Policy: priority.OldestFirst, Eager: true}).Open(r.now, request)
+	if sender.forwarding != awaitingFill {
+		t.Fatal("the session does not wait for a fill")
+	}
+	late := row.NewTable("late", row.FP16, 128)
+	r.relay.Merge(r.relay.Rows.Table(late), row.Row{Key: 1, Version: r.version + 1, Value: make([]byte, late.Width())}, Arrival{})
+	(&hop{T: t, now: &r.now, from: r.relay, to: to, receiver: receiver, sender: sender}).drain()
 }
 
 func TestAHostWhosePositionIsForgottenIsCompared(t *testing.T) {

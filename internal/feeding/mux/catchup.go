@@ -16,6 +16,16 @@ import (
 // takes (feed/tail.go), and a session that waits has none. So those that take turns end sooner than if they all shared the connection.
 const mostSweeps = 4
 
+// sweepsAtOnce returns how many may do so now. A fast connection's tails are raw. If it has room
+// for all blocks and not for several tails, those would keep each other from ever ending.
+// A narrow one's are no longer than their blocks, so it would gain nothing. It needs the connection's lock.
+func (c *Conn) sweepsAtOnce(now time.Duration) int {
+	if c.tailsCrowd && now < c.width.fastUntil {
+		return 1
+	}
+	return mostSweeps
+}
+
 // forwardingWait gives a stream that reads the log 32 turns for each of an ordinary one's, so that it stays there.
 const forwardingWait = evenWait / 32
 
@@ -70,6 +80,7 @@ func (s *Stream) setStanding(standing Standing) {
 	switch listed := slices.Contains(c.behind, s); {
 	case standing < Trailing:
 		c.behind = slices.DeleteFunc(c.behind, func(other *Stream) bool { return other == s })
+		c.tailsCrowd = c.tailsCrowd && len(c.behind) > 0
 	case !listed:
 		c.behind = append(c.behind, s)
 	}
@@ -91,12 +102,16 @@ func (s *Stream) rank() rank {
 func (s *Stream) Worked(rows int) { s.conn.worked.Add(int64(rows)) }
 
 // GoToTheBack says that the session has had its chance and not caught up. The other sessions, and the other connections, then go first.
-func (s *Stream) GoToTheBack() {
+// room is the bytes that its round had, over those of its partition's blocks meanwhile in their shortest form.
+func (s *Stream) GoToTheBack(room float64) {
+	// A fast connection's blocks are about twice that long. If it had no room to spare, the sessions that caught up first would only crowd out the rest.
+	const enoughRoom = 2.5
 	c := s.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if i := slices.Index(c.behind, s); i >= 0 {
 		c.behind = append(slices.Delete(c.behind, i, i+1), s)
+		c.tailsCrowd = c.tailsCrowd || room*min(mostSweeps/float64(len(c.behind)), 1) > enoughRoom
 		c.options.Ration.demote(c)
 		c.resumeYielded(c.framedAt)
 	}
@@ -114,7 +129,7 @@ func (c *Conn) mayCatchUp(now time.Duration) iter.Seq[*Stream] {
 			may := admitted || !c.options.Ration.isStrained(now)
 			if s.standing >= Sweeping {
 				sweeps++
-				may = admitted && sweeps <= mostSweeps
+				may = admitted && sweeps <= c.sweepsAtOnce(now)
 			}
 			if may && !yield(s) {
 				return

@@ -92,6 +92,60 @@ func TestSessionsCatchUpAFewAtATimeThoughAllChangeFasterThanTheirTurns(t *testin
 	}
 }
 
+// Bug 1790. Each changes by a third, so the connection has no room for the tails of four. A round that takes four times as long as it would with no tail is in vain.
+func TestSessionsWhoseTailsCrowdEachOtherOutCatchUpOneAtATime(t *testing.T) {
+	const rows, inTurn = 600, 6
+	c, _ := open(0)
+	c.width.count(0, narrowRate)
+	var sessions []*sweep
+	for range 24 {
+		sessions = append(sessions, attachSweep(c, rows, inTurn))
+	}
+	for frames := 0; len(c.behind) > 0; frames++ {
+		if frames == 20_000 {
+			t.Fatalf("%d sessions are still behind", len(c.behind))
+		}
+		for _, s := range sessions {
+			switch {
+			case s.left <= 0 || s.turns == 0:
+			case s.turns == 4*rows/inTurn:
+				s.left, s.turns = rows, 0
+				s.stream.GoToTheBack(20)
+			case s.stream.yielded:
+				s.left = min(s.left+inTurn/3, rows) // rows merge while they wait
+			default:
+				s.left += inTurn / 3
+			}
+		}
+		c.Next(0, nil, math.Inf(1))
+	}
+	first, second := attachSweep(c, rows, inTurn), attachSweep(c, rows, inTurn)
+	for range 10 {
+		c.Next(0, nil, math.Inf(1))
+	}
+	if first.turns == 0 || second.turns == 0 {
+		t.Errorf("in the next catch-up two sessions had %d and %d turns", first.turns, second.turns)
+	}
+}
+
+func TestSessionsGoOnTogetherWhereOneAtATimeWouldNotHelp(t *testing.T) {
+	for name, each := range map[string]struct {
+		bytes int
+		room  float64
+	}{"a narrow connection": {0, 20}, "no room for the blocks": {narrowRate, 2}} {
+		c, _ := open(0)
+		c.width.count(0, each.bytes)
+		first, second := attachSweep(c, 600, 6), attachSweep(c, 600, 6)
+		first.stream.GoToTheBack(each.room)
+		for range 10 {
+			c.Next(0, nil, math.Inf(1))
+		}
+		if first.turns == 0 || second.turns == 0 {
+			t.Errorf("with %s they had %d and %d turns", name, first.turns, second.turns)
+		}
+	}
+}
+
 func TestAHostKeepsItsPlaceUntilItHasCaughtUp(t *testing.T) {
 	for _, behind := range []bool{false, true} {
 		r := &relay{behind: behind}
@@ -131,7 +185,7 @@ func TestAHostWhoseRoundWasInVainLetsTheOthersGoFirst(t *testing.T) {
 	r := &relay{}
 	endless, second := r.addHost(math.MaxInt, placeRate), r.addHost(placeRate, placeRate)
 	r.run(time.Second)
-	endless.stream.GoToTheBack()
+	endless.stream.GoToTheBack(0)
 	turns := endless.turns
 	if r.run(time.Second); second.left > 0 || endless.turns > turns+1 {
 		t.Errorf("the second host has %d rows left", second.left)

@@ -109,7 +109,9 @@ type Conn struct {
 	// behind is the streams that have to catch up, in order, and worked counts their rows for the ration; see catchup.go.
 	behind []*Stream
 	worked atomic.Int64
-	trend  backlogTrend
+	// tailsCrowd says that one of them has had a round in vain, though there was room for the blocks of all. It lasts until none is behind.
+	tailsCrowd bool
+	trend      backlogTrend
 	// classes has one for each model that has had a stream; see class.go.
 	classes []*class
 	// rate is the connection's share of its link at the last call of Next, which was at framedAt. weight is the last that Weight returned.

@@ -447,7 +447,7 @@ func (out *Outbound) noteCatchUp() (worked bool) {
 	}
 	if rounds := out.Sender.RoundsInVain(); rounds > out.roundsInVain {
 		out.roundsInVain = rounds
-		out.stream.GoToTheBack()
+		out.stream.GoToTheBack(out.Sender.RoomInVain())
 	}
 	return rows > 0
 }
