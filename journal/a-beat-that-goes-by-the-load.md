@@ -56,3 +56,19 @@ The same command, with seeds 3, 4 and 5:
 | by the rate | **0.028, 0.028, 0.030** | 38, 37, 39 | 12, 13, 13 | 3, 4, 4 |
 
 **The price** is a tenth more CPU on a relay and a host at 5,000 rows a second, which is a hundredth of a core.
+
+## The headline run
+
+`direct --size 128MB --speed 20 --warm-up 25m --measure 20m`, which is three quarters of the usual length, ran in turns on a separate machine of 32 cores. Exact rows and `auto` ran at once, on 16 cores each. All twelve passed.
+
+| seed | commit | `auto`: mean, s | error ×1e-6 | µs a row: origin; relay; host | exact: mean, s | seconds stolen |
+|---|---|---|---|---|---|---|
+| 20201 | `b66370e3` | 0.095 | 3.6 | 53; 13.2; 6.1 | 26.8 | 78 |
+| | `41d1d005` | **0.084** | 3.7 | 48; 12.6; 4.6 | 26.9 | 15 |
+| 20202 | `b66370e3` | 0.095 | 4.2 | 53; 13.4; 6.2 | 27.2 | 18 |
+| | `41d1d005` | **0.096** | 4.4 | 44; 11.8; 4.4 | 27.4 | 4 |
+| 20203 | `b66370e3` | 0.077 | 4.3 | 48; 12.0; 5.5 | 26.4 | 3 |
+| | `41d1d005` | **0.074** | 4.4 | 47; 12.8; 4.7 | 26.7 | 3 |
+
+So the number is back under 0.10 s. With exact rows it is 0.2 to 1.2% above the older commit's in each pair. The aim of 0.05 s is missed.
+The small run above has 0.028 s on a link that is 77% full, and this one's is 93 to 96% full. So most of what is left is probably the wait for the link, which `auto` trades against rounding.
