@@ -701,7 +701,6 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1820: [The wrapped draws slowed and broke other code](1820-the-wrapped-draws-harm-other-code.md) (fixed in part)
 - 1821: [A sound restart was refused for a draw](1821-a-sound-restart-is-refused-for-a-draw.md)
 - 1822: [A caller's new name hid a freeze that its connection showed](1822-a-new-name-hides-a-freeze.md)
-- 1750: [A model that was reset by hand replaces the live one](1750-reset-model-replaces-the-live-one.md) (open)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
@@ -782,7 +781,6 @@ Each file tells its story as it stood when it was written, so it may call a test
 - [A sender's message could excuse the silence of another session](held-message-of-another-session.md)
 - [A host's hint could move a Python reader to another cluster](hint-chooses-the-cluster.md)
 - [A plain host that crashes before it has saved loses the last copy](host-crashes-before-its-save.md) (open)
-- [A host that was moved to another region took its clients backward](host-moved-to-another-region.md)
 - [A host that was moved to another region took its clients backward](host-moved-to-another-region.md)
 - [A host stayed for long with relays that had been replaced](host-stays-with-replaced-relays.md)
 - [A plain host served callers of another site, outside the budget](hosts-refuse-no-other-site.md)
