@@ -20,6 +20,7 @@ Most runs had three origin nodes on one core, and 300 Go trainers with six batch
 
 It **failed** on `70dc1d70` with the fix of 1810 (seed 181002), since its search found no upper rate. An early trial of 40,834 rows a second failed for an unknown reason, and the search then crept up to 47,771 with no other failure.
 So the burst was milder than it should be. All other limits were met: it served 2.17 times that rate, delivered within 0.96 s, and recovered in 8 s. It was not played again.
+`bbf1eae2` failed with that seed too, at the same trial, and also took 49 s to recover. Light tests shared its cores for the first two minutes. The search should be able to get past one failed trial.
 
 ## The tests that changed
 
