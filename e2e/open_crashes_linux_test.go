@@ -17,9 +17,6 @@ import (
 
 // The kernel holds a whole cgroup to its limit, so what a ranker in the same pod takes is not the host's to use.
 func TestAHostCountsWhatElseIsUnderItsMemoryLimit(t *testing.T) {
-	if knownbug.StillFails(t, "MB are free under its limit") {
-		return
-	}
 	const limit, used = 1000e6, 800e6
 	c := startLimited(t)
 	host := c.Hosts[0]

@@ -592,7 +592,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1263: [A removed region's relays took `egress` over its budget](1263-removed-region-passes-the-egress.md)
 - 1264: [After a freeze, hosts served past the bound though a clock showed it](1264-freeze-that-a-clock-showed.md) (fixed in part)
 - 1281: [Dense layers took hosts and relays far past their memory limit](1281-layers-pass-the-memory-limit.md)
-- 1282: [The kernel kills a host that shares its limit with another process](1282-host-under-a-shared-limit.md) (open)
+- 1282: [The kernel kills a host that shares its limit with another process](1282-host-under-a-shared-limit.md)
 - 1283: [A relay that ran within its limit cannot load its own folder](1283-relay-cannot-load-its-own-folder.md) (open)
 - 1284: [A tombstone takes a whole row's memory](1284-tombstone-takes-a-rows-memory.md) (open)
 - 1285: [An origin node has no stop before its memory limit, and cannot start on a full disk](1285-origin-node-has-no-stop.md) (open)

@@ -3,6 +3,7 @@ package headroom
 import (
 	"context"
 	"math"
+	"os"
 	"sync"
 	"time"
 
@@ -17,26 +18,24 @@ const reservedShare = 0.1
 // limitLasts is how long a container's limit is believed. It can change under a running process, but finding it means parsing every mount.
 const limitLasts = 5 * time.Second
 
-// cachedLimit is a container's memory limit, as last read.
-type cachedLimit struct {
-	read    func() (uint64, error)
-	bytes   uint64
-	err     error
+// cachedLimits is the limits on the process's memory, as last read.
+type cachedLimits struct {
+	read    func() []limit
+	limits  []limit
 	expires time.Duration
 }
 
-func (l *cachedLimit) at(now time.Duration) (uint64, error) {
+func (l *cachedLimits) at(now time.Duration) []limit {
 	if now >= l.expires {
-		l.bytes, l.err = l.read()
-		l.expires = now + limitLasts
+		l.limits, l.expires = l.read(), now+limitLasts
 	}
-	return l.bytes, l.err
+	return l.limits
 }
 
-// containerLimit is guarded by lastReading.
-var containerLimit = cachedLimit{read: readContainerLimit}
+// groupLimits is guarded by lastReading.
+var groupLimits = cachedLimits{read: readLimits}
 
-// pool is some memory that the process draws on: its machine's, or its container's.
+// pool is some memory that the process draws on: its machine's, or that of a control group which it is in.
 type pool struct{ free, total float64 }
 
 // lastReading is shared by the callers of one tick, since a reading takes an idle node as long as the rest of that tick.
@@ -81,19 +80,23 @@ func readPools() []pool {
 		return nil
 	}
 	pools := []pool{{free: float64(*machine.MemAvailableBytes), total: float64(*machine.MemTotalBytes)}}
-	limit, err := containerLimit.at(clock.Now())
-	if err != nil {
+	limits := groupLimits.at(clock.Now())
+	if len(limits) == 0 {
 		return pools
 	}
 	self, err := proc.Self()
 	if err != nil {
 		return nil
 	}
-	usage, err := self.Stat()
+	usage, err := self.Statm()
 	if err != nil {
 		return nil
 	}
-	return append(pools, pool{free: float64(limit) - float64(usage.ResidentMemory()), total: float64(limit)})
+	page := float64(os.Getpagesize())
+	for _, l := range limits {
+		pools = append(pools, l.pool(cgroups, float64(usage.Resident)*page, float64(usage.Shared)*page))
+	}
+	return pools
 }
 
 // WatchSpare passes on [SpareBytes] twice a second until ctx ends, where that is known.
