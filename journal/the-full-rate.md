@@ -160,6 +160,15 @@ The other 51 are [bug 1140](bugs/README.md): a row that was published again with
 **One of our changes was a regression.** The larger appends let a leader flood a slow follower with copies of one append, and two groups all but stopped for the first minute. [Where the time goes](where-the-time-goes.md) has that and the other causes.
 They were mended afterwards on one machine. **Those fixes have not run at this size,** since the two runs took 953 of the 1,000 core-hours that we had.
 
+## The fifth question
+
+This too was written before any machine was borrowed for it.
+
+Since run 6, each group has [its own room](a-room-for-each-group.md) in the intake, [slow followers give way](slow-followers-give-way.md), and hosts have [no backlogs](rounds-in-place-of-backlogs.md). **Does the tail go, when machines are unequal?** And is a relay that lost power now ready while the writes go on?
+
+The full rate was to be run again only once the lab's `slow-followers` keeps every publish within 3 s. It does not. It measured 3.3 and 2.99 s with no history. With the default history and disks that take 55% of that greater need, it measured 20.7 s on `c18d1f92`, in one run on a machine that other work was crowding.
+A run of 480 core-hours would most likely show only that again. So the step is `three-million.yaml`, unchanged, on the 83 machines and 447 cores of runs 2 to 4. It was rehearsed on one machine first.
+
 ## Where the steps stand
 
 **No step has passed.** We spent the machines on two runs at the full rate, so the first step was not played again, and ten million has never run on the rebuilt code.
