@@ -205,7 +205,7 @@ func flipEveryBit(t *testing.T, find func(*Backlog, priority.Ref) (Ticket, bool)
 		b.Remove(4)
 		second := other.Add(&Entry{Ref: priority.Ref{Slot: 1}, Floor: 20, Held: 20}, nil)
 		flip := func(at unsafe.Pointer, bit int) { *(*byte)(unsafe.Add(at, bit/8)) ^= 1 << (bit % 8) }
-		switch cells := b.pool.index.tables[0][0].dense; {
+		switch cells := b.pool.index.slabs[0][0].dense; {
 		case bit < recordBits:
 			flip(unsafe.Pointer(b.pool.at(1)), bit)
 		case bit < 2*recordBits:

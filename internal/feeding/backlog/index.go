@@ -3,6 +3,7 @@ package backlog
 import (
 	"math/bits"
 
+	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/storage/prefetch"
 )
 
@@ -19,8 +20,8 @@ const (
 // Where few are, it is a Go map. So a region that lacks a tenth of the model is
 // cheap in time, and a host that lacks a few rows is cheap in memory.
 type index struct {
-	tables [][]page
-	bytes  int64
+	slabs [][]page // by priority.Ref.Place
+	bytes int64
 }
 
 // page holds the values of pageSlots neighbouring slots. Those at offsets below len(dense) are in dense, and the rest in sparse.
@@ -32,10 +33,11 @@ type page struct {
 }
 
 func (x *index) page(table, slot uint32) *page {
-	if int(table) >= len(x.tables) || int(slot/pageSlots) >= len(x.tables[table]) {
+	slab, number := priority.Ref{Table: table, Slot: slot}.Place()
+	if slab >= len(x.slabs) || int(number/pageSlots) >= len(x.slabs[slab]) {
 		return nil
 	}
-	return &x.tables[table][slot/pageSlots]
+	return &x.slabs[slab][number/pageSlots]
 }
 
 // get returns a row's value.
@@ -87,11 +89,12 @@ func (x *index) set(table, slot uint32, value guarded) {
 }
 
 func (x *index) addPage(table, slot uint32) *page {
-	for int(table) >= len(x.tables) {
-		x.tables = append(x.tables, nil)
+	slab, _ := priority.Ref{Table: table, Slot: slot}.Place()
+	for slab >= len(x.slabs) {
+		x.slabs = append(x.slabs, nil)
 	}
 	for x.page(table, slot) == nil {
-		x.tables[table] = append(x.tables[table], page{})
+		x.slabs[slab] = append(x.slabs[slab], page{})
 	}
 	return x.page(table, slot)
 }
@@ -145,19 +148,19 @@ func (p *page) bytes() int64 {
 
 // deleteTable deletes the values of all a table's rows.
 func (x *index) deleteTable(table uint32) {
-	if int(table) >= len(x.tables) {
-		return
+	slabs := priority.SlabsOf(x.slabs, table)
+	for _, pages := range slabs {
+		for _, p := range pages {
+			x.bytes -= p.bytes()
+		}
 	}
-	for _, p := range x.tables[table] {
-		x.bytes -= p.bytes()
-	}
-	x.tables[table] = nil
+	clear(slabs)
 }
 
 // trim frees the arrays that have been nearly empty since the last call. Call it now and then.
 func (x *index) trim() {
 	scansLeft := 64 // which take about a millisecond
-	for _, pages := range x.tables {
+	for _, pages := range x.slabs {
 		for i := range pages {
 			p := &pages[i]
 			switch {

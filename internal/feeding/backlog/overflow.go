@@ -19,41 +19,44 @@ type overflow struct{ filling, emptying rowSet }
 
 // rowSet is some rows of a partition, and the lowest of their floors. The zero value is empty.
 type rowSet struct {
-	// tables has a bit for each slot, by table number. Each word is kept twice, to show a flipped bit.
-	tables [][][2]uint64
-	floor  frontier.Floor
+	// slabs has a bit for each slot, by priority.Ref.Place. Each word is kept twice, to show a flipped bit.
+	slabs [][][2]uint64
+	floor frontier.Floor
 	// rows is kept twice too, since the floor counts only while it is not zero.
 	rows, rowsCopy int
 	bytes          int64
-	// No row lies before this word of this table. That is kept up only once rows are no longer added.
-	firstTable, firstWord int
+	// No row lies before this word of this slab. That is kept up only once rows are no longer added.
+	firstSlab, firstWord int
 }
 
 func (s *rowSet) empty() bool { return s.rows == 0 && s.rowsCopy == 0 }
 
 func (s *rowSet) has(store *Store, ref priority.Ref) bool {
-	if int(ref.Table) >= len(s.tables) || int(ref.Slot/64) >= len(s.tables[ref.Table]) {
+	slab, number := ref.Place()
+	if slab >= len(s.slabs) || int(number/64) >= len(s.slabs[slab]) {
 		return false
 	}
-	word := s.tables[ref.Table][ref.Slot/64]
+	word := s.slabs[slab][number/64]
 	if word[0] != word[1] {
 		store.damaged = true
 	}
-	return (word[0]&word[1])>>(ref.Slot%64)&1 == 1
+	return (word[0]&word[1])>>(number%64)&1 == 1
 }
 
 func (s *rowSet) toggle(ref priority.Ref) {
-	word := &s.tables[ref.Table][ref.Slot/64]
-	word[0] ^= 1 << (ref.Slot % 64)
-	word[1] ^= 1 << (ref.Slot % 64)
+	slab, number := ref.Place()
+	word := &s.slabs[slab][number/64]
+	word[0] ^= 1 << (number % 64)
+	word[1] ^= 1 << (number % 64)
 }
 
 func (s *rowSet) add(entry *Entry) {
-	for int(entry.Table) >= len(s.tables) {
-		s.tables = append(s.tables, nil)
+	slab, number := entry.Place()
+	for slab >= len(s.slabs) {
+		s.slabs = append(s.slabs, nil)
 	}
-	if missing := int(entry.Slot/64) + 1 - len(s.tables[entry.Table]); missing > 0 {
-		s.tables[entry.Table] = append(s.tables[entry.Table], make([][2]uint64, missing)...)
+	if missing := int(number/64) + 1 - len(s.slabs[slab]); missing > 0 {
+		s.slabs[slab] = append(s.slabs[slab], make([][2]uint64, missing)...)
 	}
 	s.toggle(entry.Ref)
 	s.floor = frontier.NewFloor(s.lowest(entry.Floor))
@@ -80,10 +83,10 @@ func (s *rowSet) lowest(limit row.Version) row.Version {
 }
 
 func (s *rowSet) first() (ref priority.Ref, found bool) {
-	for ; s.firstTable < len(s.tables); s.firstTable++ {
-		for words := s.tables[s.firstTable]; s.firstWord < len(words); s.firstWord++ {
+	for ; s.firstSlab < len(s.slabs); s.firstSlab++ {
+		for words := s.slabs[s.firstSlab]; s.firstWord < len(words); s.firstWord++ {
 			if word := words[s.firstWord][0]; word != 0 {
-				return priority.Ref{Table: uint32(s.firstTable), Slot: uint32(64*s.firstWord + bits.TrailingZeros64(word))}, true
+				return priority.RefAt(s.firstSlab, uint32(64*s.firstWord+bits.TrailingZeros64(word))), true
 			}
 		}
 		s.firstWord = 0
@@ -106,7 +109,7 @@ func (o *overflow) get(store *Store, ref priority.Ref) (entry Entry, found bool)
 func (o *overflow) memory() (size int64) {
 	const sliceBytes, wordBytes = 24, 16
 	for _, set := range o.sets() {
-		for _, words := range set.tables {
+		for _, words := range set.slabs {
 			size += sliceBytes + wordBytes*int64(cap(words))
 		}
 	}
@@ -170,14 +173,13 @@ func (b *Backlog) ForgetOverflowedBelow(limit row.Version) {
 // ForgetOverflowedOf removes a table's overflowed rows.
 func (b *Backlog) ForgetOverflowedOf(table uint32) {
 	for _, set := range b.overflow.sets() {
-		if int(table) >= len(set.tables) {
-			continue
+		slabs, rows := priority.SlabsOf(set.slabs, table), 0
+		for _, words := range slabs {
+			for _, word := range words {
+				rows += bits.OnesCount64(word[0] & word[1])
+			}
 		}
-		rows := 0
-		for _, word := range set.tables[table] {
-			rows += bits.OnesCount64(word[0] & word[1])
-		}
-		set.tables[table] = nil
+		clear(slabs)
 		set.subtract(rows)
 	}
 }

@@ -31,9 +31,9 @@ func TestASteadyOverflowLetsTheFloorRise(t *testing.T) {
 func TestNoFlippedBitLosesAnOverflowedRowUnnoticed(t *testing.T) {
 	ref := priority.Ref{Slot: 5}
 	for name, flip := range map[string]func(*rowSet){
-		"its bit":     func(s *rowSet) { s.tables[0][0][0] ^= 1 << 5 },
-		"the copy":    func(s *rowSet) { s.tables[0][0][1] ^= 1 << 5 },
-		"another bit": func(s *rowSet) { s.tables[0][0][0] ^= 1 << 2 },
+		"its bit":     func(s *rowSet) { s.slabs[0][0][0] ^= 1 << 5 },
+		"the copy":    func(s *rowSet) { s.slabs[0][0][1] ^= 1 << 5 },
+		"another bit": func(s *rowSet) { s.slabs[0][0][0] ^= 1 << 2 },
 		"the count":   func(s *rowSet) { s.rows ^= 1 },
 		"the floor":   func(s *rowSet) { s.floor[0] ^= 64 },
 	} {

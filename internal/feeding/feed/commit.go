@@ -52,7 +52,7 @@ func (c *Commit) Write(slot store.Slot, value []byte, importance float32) {
 		return
 	}
 	if slot == store.NoSlot {
-		slot = c.table.Insert(change.new.Key)
+		slot = c.table.InsertFor(change.new.Key, value == nil)
 	}
 	change.ref.Slot, change.new.Value, change.Importance, change.measurements = uint32(slot), value, importance, 0
 	change.found.Forget()

@@ -10,20 +10,20 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/store"
 )
 
-// Compact takes one step towards returning the memory of removed rows, and reports whether it did.
+// Compact takes one step towards returning the memory of deleted rows, and reports whether it did.
 //
 // That moves rows to other slots, and feeds name rows by slot. So the shared log goes into the backlogs first, and each
 // backlog's entry moves with its row. The rates at which a row is read and written stay behind, and are learnt again.
-func (p *Partition) Compact(now time.Duration) bool {
+func (p *Partition) Compact(now time.Duration, slack store.Slack) bool {
 	if p.Rows.Damaged() || slices.ContainsFunc(p.feeds, (*Feed).needsSlotsToStay) {
 		return false
 	}
 	for _, table := range p.Rows.Tables() {
-		if !table.Sparse() {
+		if !table.Sparse(slack) {
 			continue
 		}
 		p.StopSharing()
-		table.Compact(func(from, to store.Slot) {
+		table.Compact(slack, func(from, to store.Slot) {
 			for _, f := range p.feeds {
 				f.followRow(now, refOf(table, from), refOf(table, to))
 			}

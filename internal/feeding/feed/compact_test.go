@@ -5,6 +5,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/storage/store"
 )
 
 // sparseRegion has a relay in session, and an origin whose rows all lie behind as many free slots.
@@ -46,7 +47,7 @@ func TestRowsThatAreMovedWhilePendingStillArrive(t *testing.T) {
 					r.feed.backlog.Overflow(&entry)
 				}
 			}
-			for r.from.Compact(r.now) {
+			for r.from.Compact(r.now, store.Ample) {
 			}
 			pending, _ := r.feed.Backlog()
 			if slots := r.from.Rows.Table(deltaTable).Slots(); slots != deltaRows || pending != deltaRows || r.feed.Frontier() != 1 {
@@ -62,10 +63,10 @@ func TestRowsThatAreMovedWhilePendingStillArrive(t *testing.T) {
 
 func TestNoRowIsMovedWhileASessionCompares(t *testing.T) {
 	r := sparseRegion(t, Options{Policy: priority.OldestFirst, Delta: true})
-	if r.from.Compact(r.now) {
+	if r.from.Compact(r.now, store.Ample) {
 		t.Error("rows were moved, and a survey would have missed them")
 	}
-	if r.imported.drain(); !r.from.Compact(r.now) {
+	if r.imported.drain(); !r.from.Compact(r.now, store.Ample) {
 		t.Error("no row is moved afterwards")
 	}
 }

@@ -40,9 +40,9 @@ func TestAFlippedBeliefLetsNoFrontierPassARowAndIsRepaired(t *testing.T) {
 	const rows = 600
 	for name, flip := range map[string]func(p deltaPair){
 		"control":  func(deltaPair) {},
-		"a ticket": func(p deltaPair) { *reach[uint32](p.feed.backlog, "pool", "index", "tables", 0, 0, "dense", 5) ^= 2 },
+		"a ticket": func(p deltaPair) { *reach[uint32](p.feed.backlog, "pool", "index", "slabs", 0, 0, "dense", 5) ^= 2 },
 		"a row that is not pending": func(p deltaPair) {
-			*reach[uint32](p.feed.backlog, "pool", "index", "tables", 0, 0, "dense", 550) ^= 4
+			*reach[uint32](p.feed.backlog, "pool", "index", "slabs", 0, 0, "dense", 550) ^= 4
 			p.publish(550, 1)
 		},
 		"an entry's row": func(p deltaPair) {

@@ -89,7 +89,7 @@ func (p *Partition) replayRow(table *rowset.Table, likely store.Slot, logged row
 	if logged.Version <= max(frontier, p.Rows.Frontier, table.Dropped) {
 		return
 	}
-	slot, old := p.findOrInsert(table, likely, logged.Key)
+	slot, old := p.findOrInsert(table, likely, &logged)
 	if old.Version < logged.Version {
 		p.set(table, slot, logged)
 	}
@@ -112,7 +112,7 @@ func (p *Partition) replaySingle(step *wire.RedoStep) error {
 		p.replayRow(table, store.NoSlot, logged, row.Version(step.Frontier))
 	case logged.Version > table.Dropped:
 		// Any other version is from a later change, which the checkpoint has already.
-		if slot, old := p.findOrInsert(table, store.NoSlot, logged.Key); old.Version <= logged.Version || old.Version == row.Version(step.GetRepairs()) {
+		if slot, old := p.findOrInsert(table, store.NoSlot, &logged); old.Version <= logged.Version || old.Version == row.Version(step.GetRepairs()) {
 			p.set(table, slot, logged)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/model/weight"
+	"github.com/larkfeed/freshet/internal/storage/store"
 )
 
 var roundSeeds = flag.Uint64("round-seeds", 12, "how many seeds TestNoRoundLeavesAHole runs")
@@ -146,7 +147,7 @@ func (m *roundModel) freeSlots(relay *Partition, table row.Table) {
 		upTo = min(upTo, m.host.to.Rows.Frontier)
 	}
 	relay.DropTombstones(relay.Rows.Table(table), row.Range{}, upTo)
-	for relay.Compact(m.now) {
+	for relay.Compact(m.now, store.Ample) {
 	}
 	if m.host.sender.BelowHorizon() {
 		m.moveHost(m.host.from, func() {})

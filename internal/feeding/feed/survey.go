@@ -42,9 +42,9 @@ type survey struct {
 	// covered has the keys of the rows that are in each range's sum, and kept counts them. It is nil if they are too many.
 	covered map[uint64][]row.Key
 	kept    int
-	// done counts the parts that have been added, and next is the slot at which the last of them ended.
+	// done counts the parts that have been added, and next is where the last of them ended.
 	done, parts uint32
-	next        store.Slot
+	next        store.SlotCursor
 }
 
 func newSurvey(table *rowset.Table, within scope, bits int, parts uint32) *survey {
@@ -58,8 +58,7 @@ func newSurvey(table *rowset.Table, within scope, bits int, parts uint32) *surve
 // addPart adds the next part. held returns what the receiver holds of the row in a slot.
 func (s *survey) addPart(held func(store.Slot) holding) {
 	s.done++
-	end := store.Slot(uint64(s.table.Slots()) * uint64(s.done) / uint64(s.parts))
-	for slot := range s.table.InSlots(s.next, end) {
+	for slot := range s.table.InSlots(&s.next, s.done, s.parts) {
 		h := held(slot)
 		prefix := h.key.Range(s.bits).Prefix
 		s.rows[prefix]++
@@ -68,7 +67,6 @@ func (s *survey) addPart(held func(store.Slot) holding) {
 			s.keep(prefix, h.key)
 		}
 	}
-	s.next = end
 }
 
 func (s *survey) keep(prefix uint64, key row.Key) {
@@ -149,7 +147,7 @@ func (s *Sender) continueSurvey() *wire.Message {
 	whole := c.todo[len(c.todo)-1]
 	table := whole.table
 	if c.survey == nil || c.survey.table != table {
-		parts := max(int(table.Slots()), whole.theirRows)/f.partition.surveyPartRows() + 1
+		parts := max(table.Slots(), whole.theirRows)/f.partition.surveyPartRows() + 1
 		c.survey = newSurvey(table, c.scope, whole.bits, uint32(parts))
 	}
 	part := &wire.Survey{
@@ -171,7 +169,7 @@ func (r *Receiver) applySurvey(part *wire.Survey) error {
 		r.survey = newSurvey(table, scopeOf(part.Scope), int(part.Bits), part.Parts)
 	}
 	s := r.survey
-	if s == nil || s.table != table || s.done != part.Part || s.parts != part.Parts || int(uint32(table.Slots())/s.parts) > mostPartRows {
+	if s == nil || s.table != table || s.done != part.Part || s.parts != part.Parts || table.Slots()/int(s.parts) > mostPartRows {
 		r.survey = nil
 		return nil
 	}

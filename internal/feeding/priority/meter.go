@@ -12,7 +12,7 @@ import (
 // cold row, which needs a long window, and a tenth of a target for a
 // hot one, so a row that heats up or cools down is soon seen to.
 type meter struct {
-	tables  []paged.Array[window]
+	slabs   []paged.Array[window] // by Ref.Place
 	start   tick
 	started bool
 }
@@ -61,15 +61,17 @@ func (m *meter) window(now tick, ref Ref) *window {
 	if !m.started {
 		m.started, m.start = true, now-shortestWindow/4 // the first events took some time to gather
 	}
-	for int(ref.Table) >= len(m.tables) {
-		m.tables = append(m.tables, paged.Array[window]{})
+	slab, number := ref.Place()
+	for slab >= len(m.slabs) {
+		m.slabs = append(m.slabs, paged.Array[window]{})
 	}
-	return m.tables[ref.Table].At(ref.Slot)
+	return m.slabs[slab].At(number)
 }
 
+// prefetch passes over the slots of tombstones.
 func (m *meter) prefetch(table uint32, slots []uint32) {
-	if int(table) < len(m.tables) {
-		paged.PrefetchEach(&m.tables[table], slots)
+	if slab, _ := (Ref{Table: table}).Place(); slab < len(m.slabs) {
+		paged.PrefetchEach(&m.slabs[slab], slots)
 	}
 }
 
@@ -106,10 +108,11 @@ func (m *meter) recall(now tick, ref Ref, count float32, span tick) {
 
 // get returns a row's window, which is good until the next add or restart.
 func (m *meter) get(ref Ref) window {
-	if int(ref.Table) >= len(m.tables) {
+	slab, number := ref.Place()
+	if slab >= len(m.slabs) {
 		return 0
 	}
-	return m.tables[ref.Table].Get(ref.Slot)
+	return m.slabs[slab].Get(number)
 }
 
 // rate returns a window's events in a target.

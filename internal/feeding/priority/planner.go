@@ -3,6 +3,8 @@ package priority
 import (
 	"cmp"
 	"time"
+
+	"github.com/larkfeed/freshet/internal/storage/store"
 )
 
 // Time is counted in ticks, and spans of it in targets, so that the policy
@@ -29,8 +31,8 @@ type Planner struct {
 
 type table struct {
 	weight float32
-	// slots is one more than the highest slot written: about the number of rows.
-	slots uint32
+	// slots is one more than the highest number written in each slab. Together they are about the number of rows.
+	slots [store.Slabs]uint32
 }
 
 // NewPlanner returns the planner of a partition whose rows should arrive
@@ -72,18 +74,16 @@ func (p *Planner) Written(now time.Duration, ref Ref) {
 
 // MeterBytes returns the memory in which rows' writes are counted.
 func (p *Planner) MeterBytes() (bytes int64) {
-	for i := range p.writes.tables {
-		bytes += p.writes.tables[i].Bytes()
+	for i := range p.writes.slabs {
+		bytes += p.writes.slabs[i].Bytes()
 	}
 	return bytes
 }
 
 // Forget frees what is known of the rows of a table that has none left.
 func (p *Planner) Forget(table uint32) {
-	p.table(table).slots = 0
-	if int(table) < len(p.writes.tables) {
-		p.writes.tables[table].Trim(0)
-	}
+	p.table(table).slots = [store.Slabs]uint32{}
+	clear(SlabsOf(p.writes.slabs, table))
 }
 
 // Prefetch prepares for the Written of some rows of a table.
@@ -113,12 +113,15 @@ func (p *Planner) table(index uint32) *table {
 
 func (p *Planner) cover(ref Ref) {
 	table := p.table(ref.Table)
-	table.slots = max(table.slots, ref.Slot+1)
+	slab, number := store.Slot(ref.Slot).Place()
+	table.slots[slab] = max(table.slots[slab], number+1)
 }
 
 func (p *Planner) rows() (rows int) {
 	for i := range p.tables {
-		rows += int(p.tables[i].slots)
+		for _, slots := range p.tables[i].slots {
+			rows += int(slots)
+		}
 	}
 	return rows
 }

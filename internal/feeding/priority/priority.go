@@ -23,6 +23,8 @@ package priority
 import (
 	"fmt"
 	"time"
+
+	"github.com/larkfeed/freshet/internal/storage/store"
 )
 
 // Policy is a way of ordering a feed's backlog.
@@ -65,6 +67,23 @@ func (p Policy) String() string {
 type Ref struct {
 	Table uint32
 	Slot  uint32
+}
+
+// Place returns the number of the row's slab among those of all tables, and the row's number in it. Both are dense from zero.
+func (r Ref) Place() (slab int, number uint32) {
+	slab, number = store.Slot(r.Slot).Place()
+	return int(r.Table)*store.Slabs + slab, number
+}
+
+// RefAt is the inverse of [Ref.Place].
+func RefAt(slab int, number uint32) Ref {
+	return Ref{Table: uint32(slab / store.Slabs), Slot: uint32(store.SlotAt(slab%store.Slabs, number))}
+}
+
+// SlabsOf returns a table's part of a list by [Ref.Place].
+func SlabsOf[T any](list []T, table uint32) []T {
+	first := int(table) * store.Slabs
+	return list[min(first, len(list)):min(first+store.Slabs, len(list))]
 }
 
 // Ticket names a waiting row within one queue. The feed chooses tickets, keeps

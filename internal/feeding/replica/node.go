@@ -54,24 +54,25 @@ func (o Options) Shape() partition.Shape {
 
 // Node is one process's copies and peers.
 type Node struct {
-	options   Options
-	hooks     Hooks
-	memory    feed.Memory
-	room      Room
-	models    atomic.Pointer[heldModels]
-	sessions  atomic.Uint64 // the last session number used
-	branches  atomic.Uint64 // how many branches the logs of a relay have begun
-	offer     atomic.Pointer[Offer]
-	reach     atomic.Int32
-	catalog   knownCatalog
-	incidents incidents
-	checkups  checkups
-	freezes   *freeze.Detector
-	receivers *freeze.Receivers
-	sealing   sealing
-	sent      sentRows
-	traffic   Traffic
-	ration    mux.Ration
+	options    Options
+	hooks      Hooks
+	memory     feed.Memory
+	room       Room
+	lacksSpare atomic.Bool
+	models     atomic.Pointer[heldModels]
+	sessions   atomic.Uint64 // the last session number used
+	branches   atomic.Uint64 // how many branches the logs of a relay have begun
+	offer      atomic.Pointer[Offer]
+	reach      atomic.Int32
+	catalog    knownCatalog
+	incidents  incidents
+	checkups   checkups
+	freezes    *freeze.Detector
+	receivers  *freeze.Receivers
+	sealing    sealing
+	sent       sentRows
+	traffic    Traffic
+	ration     mux.Ration
 	// begun counts the sessions in which the node has sent to its own site.
 	begun [feed.Beginnings]atomic.Int64
 	// canQuarantine says that the driver has called KeepLostRows.
@@ -145,8 +146,11 @@ func (n *Node) CloseCopy(id partition.CopyID) {
 	}
 }
 
-// SetSpareMemory says how much more memory the process can take. Its feeds keep within that.
-func (n *Node) SetSpareMemory(bytes int64) { n.memory.SetSpare(bytes) }
+// SetSpareMemory says how much more memory the process can take. Its feeds keep within that, and without any it compacts sooner.
+func (n *Node) SetSpareMemory(bytes int64) {
+	n.memory.SetSpare(bytes)
+	n.lacksSpare.Store(bytes <= 0)
+}
 
 // SetCores says how many the process may use. While its intake is behind, a quarter of them may go to catching receivers up.
 func (n *Node) SetCores(cores int) { n.ration.SetPlaces(cores / 4) }

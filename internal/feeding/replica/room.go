@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/feed"
+	"github.com/larkfeed/freshet/internal/storage/store"
 )
 
 // A node that is killed for memory serves nothing, and is killed again at each refill. One that takes no more rows
@@ -39,6 +40,14 @@ func (n *Node) Outgrows(bytes int64) bool {
 	}
 	n.room.Take(bytes)
 	return n.room.Short()
+}
+
+// slack says how much of its tables' memory the node can afford to leave unused.
+func (n *Node) slack() store.Slack {
+	if n.lacksSpare.Load() || n.room != nil && n.room.Short() {
+		return store.Tight
+	}
+	return store.Ample
 }
 
 func (c *Copy) rowBytes() int64 {

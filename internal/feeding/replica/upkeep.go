@@ -77,7 +77,7 @@ func (c *Copy) compact(now time.Duration) {
 	if c.saves.Load() > 0 || c.upkeep.sweeping || comparing {
 		return
 	}
-	if !c.Partition.Compact(now) {
+	if !c.Partition.Compact(now, c.Node.slack()) {
 		c.upkeep.nextCompaction = now + c.Options.Target/looksPerTarget
 	}
 }
@@ -113,7 +113,7 @@ func (c *Copy) sweepTombstones(now time.Duration) {
 // sparesTombstones reports whether a copy that judges salvages can afford to keep them all. After an override a salvage may turn
 // up at any time, and once one tombstone is gone, no row that the copy lacks can be shown not to have been deleted.
 func (c *Copy) sparesTombstones() bool {
-	const rowsForATombstone = 16 // each keeps its row's slot
+	const rowsForATombstone = 16
 	rows, tombstones, _ := c.Partition.Rows.Size()
 	return c.JudgesSalvages && c.Partition.Rows.Restamped != 0 && tombstones*rowsForATombstone <= rows
 }

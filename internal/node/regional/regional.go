@@ -185,6 +185,7 @@ func (n *Node) Run(ctx context.Context) error {
 	tasks.Go(func() error { n.catalog.keepSigned(ctx); return nil })
 	tasks.Go(func() error { return n.catalog.awaitDamage(ctx) })
 	tasks.Go(func() error { n.logReadiness(ctx); return nil })
+	tasks.Go(func() error { headroom.WatchSpare(ctx, n.Replica.SetSpareMemory); return nil })
 	tasks.Go(func() error { headroom.Trim(ctx); return nil })
 	saverEnded := make(chan struct{})
 	go func() {

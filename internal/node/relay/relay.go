@@ -169,7 +169,6 @@ func (r *relay) serve(stop context.Context, listener *port.Port, folder disk.FS,
 	go r.disk.run(ctx)
 	tasks.Go(func() error { r.monitor.Run(ctx); return nil })
 	tasks.Go(func() error { r.monitor.RememberHosts(ctx, disk.WhileSigned(folder)); return nil })
-	tasks.Go(func() error { headroom.WatchSpare(ctx, r.node.Replica.SetSpareMemory); return nil })
 	tasks.Go(func() error { headroom.Limit(ctx, garbageBytes); return nil })
 	select {
 	case <-stop.Done():

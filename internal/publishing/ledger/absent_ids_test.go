@@ -6,14 +6,10 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/entry"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // A full group may refuse the deletes, pass over them, or keep tombstones that are small.
 func TestDeletesOfAbsentIDsTakeNoRowsMemoryInAFullGroup(t *testing.T) {
-	if knownbug.StillFails(t, "that never had rows take") {
-		return
-	}
 	f := newFixture(t)
 	f.apply(stamp(1, 0), 0, nil)
 	b := batch.Batch{Table: row.NewTable("wide", row.FP16, 512)}

@@ -12,16 +12,19 @@ import (
 
 // Intact reports whether a row's key, version, value and tombstone flag are still as Set wrote them.
 func (t *Table) Intact(slot Slot) bool {
+	if slot.isNarrow() {
+		return t.records.narrow.isIntact(slot) && t.restamped == t.restampedCopy
+	}
 	record := t.records.At(uint32(slot))
 	return binary.LittleEndian.Uint32(record[len(record)-checksumBytes:]) == t.checksum(slot, record) && t.restamped == t.restampedCopy
 }
 
-// checksum covers no value for a tombstone, so a flipped tombstone flag changes it too.
+// checksum is for a wide slot. It covers no value for a tombstone, so a flipped tombstone flag changes it too.
 func (t *Table) checksum(slot Slot, record []byte) uint32 {
 	switch {
 	case t.id.Dense():
 		return uint32(xxh3.Hash(record[:valueOffset]) + xxh3.Hash(t.layers[slot]))
-	case t.isLive(slot):
+	case t.hasValue(slot):
 		return RecordSum(record[:len(record)-checksumBytes])
 	}
 	return RecordSum(record[:valueOffset])
@@ -59,7 +62,7 @@ func (t *Table) Discard(slots []Slot) (others []Slot) {
 	for _, slot := range slots {
 		t.index.remove(slot)
 		t.erase(slot)
-		t.records.Free(uint32(slot))
+		t.records.shelfOf(slot).Free(slot.number())
 	}
 	if t.index.damaged.Load() || t.restamped != t.restampedCopy {
 		others = t.rebuildIndex()
@@ -68,13 +71,21 @@ func (t *Table) Discard(slots []Slot) (others []Slot) {
 	for _, word := range t.live {
 		t.tombstones -= bits.OnesCount64(word)
 	}
+	if narrow := t.records.narrow; narrow != nil {
+		t.tombstones -= len(narrow.revived)
+	}
 	t.recount()
 	return others
 }
 
 // erase gives a slot the version zero, by which rebuildIndex knows that it holds no row.
 func (t *Table) erase(slot Slot) {
-	binary.LittleEndian.PutUint64(t.records.At(uint32(slot))[versionOffset:], 0)
+	binary.LittleEndian.PutUint64(t.records.own(slot)[versionOffset:], 0)
+	if slot.isNarrow() {
+		t.records.narrow.forgetValue(slot)
+		t.records.narrow.rows--
+		return
+	}
 	t.live[slot/64] &^= 1 << (slot % 64)
 	if t.id.Dense() {
 		t.layerBytes -= int64(len(t.layers[slot]))
@@ -88,7 +99,7 @@ func (t *Table) rebuildIndex() (lost []Slot) {
 	changes := t.index.changes
 	t.index = newIndex(&t.records, t.index.onDamage)
 	t.index.changes = changes + 1
-	for slot := range Slot(t.records.Len()) {
+	for slot := range t.records.all {
 		r := t.Row(slot)
 		if !t.inUse(slot) {
 			continue
@@ -111,12 +122,20 @@ func (t *Table) rebuildIndex() (lost []Slot) {
 		t.erase(slot)
 	}
 	t.records.relistFree(func(number uint32) bool { return !t.inUse(Slot(number)) })
+	if narrow := t.records.narrow; narrow != nil {
+		narrow.rows = int(narrow.Len())
+		narrow.relistFree(func(number uint32) bool {
+			isFree := !t.inUse(firstNarrow + Slot(number))
+			if isFree {
+				t.erase(firstNarrow + Slot(number)) // which counts it, and frees a value that a flipped version has cut off
+			}
+			return isFree
+		})
+	}
 	if t.restamped != t.restampedCopy {
 		t.restamped, t.restampedCopy = 0, 0 // no row was Intact, so none is left
 	}
 	return lost
 }
 
-func (t *Table) inUse(slot Slot) bool {
-	return binary.LittleEndian.Uint64(t.records.At(uint32(slot))[versionOffset:]) != 0
-}
+func (t *Table) inUse(slot Slot) bool { return t.Written(slot) != 0 }

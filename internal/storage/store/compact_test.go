@@ -23,7 +23,7 @@ func TestCompactingKeepsEveryRowAndReturnsTheFreeSlots(t *testing.T) {
 		}
 		slot, present := table.Find(key)
 		if !present {
-			slot = table.Insert(key)
+			slot = table.InsertFor(key, r.Deleted())
 		}
 		table.Set(slot, r.Version, r.Value)
 		model[key] = r
@@ -44,9 +44,9 @@ func TestCompactingKeepsEveryRowAndReturnsTheFreeSlots(t *testing.T) {
 				remove(id.Key(i))
 			}
 		}
-		for table.Sparse() {
+		for table.Sparse(Ample) {
 			writes := table.Writes()
-			if table.Compact(func(_, _ Slot) {}); table.Writes() == writes {
+			if table.Compact(Ample, func(_, _ Slot) {}); table.Writes() == writes {
 				t.Fatal("a step did not count as a write")
 			}
 			for range keptPercent {
@@ -85,7 +85,7 @@ func TestCompactingMovesNoDamagedRow(t *testing.T) {
 		table.Remove(slot)
 	}
 	table.Row(950).Value[0] ^= 1
-	if table.Compact(func(_, _ Slot) {}); reported != 950 || table.Intact(950) || table.Len() != 100 {
+	if table.Compact(Ample, func(_, _ Slot) {}); reported != 950 || table.Intact(950) || table.Len() != 100 {
 		t.Errorf("slot %d was reported, and %d rows are left", reported, table.Len())
 	}
 }

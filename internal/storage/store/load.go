@@ -15,7 +15,7 @@ type Loader struct {
 
 // Load begins to fill a table, and returns nil if that has ever had a row. The table must not be used until Finish.
 func (t *Table) Load() *Loader {
-	if t.records.Len() > 0 {
+	if t.Slots() > 0 {
 		return nil
 	}
 	t.records.filling = true
@@ -25,11 +25,11 @@ func (t *Table) Load() *Loader {
 // Add takes a row as Adopt does, or reports false if its key is not above the last.
 func (l *Loader) Add(r row.Row) bool {
 	t := l.table
-	if t.records.Len() > 0 && r.Key <= l.last {
+	if t.Slots() > 0 && r.Key <= l.last {
 		return false
 	}
 	l.last = r.Key
-	t.Adopt(t.allocate(r.Key), r.Version, r.Value)
+	t.Adopt(t.allocate(r.Key, r.Deleted()), r.Version, r.Value)
 	return true
 }
 
@@ -37,11 +37,12 @@ func (l *Loader) Add(r row.Row) bool {
 func (l *Loader) Finish() {
 	t := l.table
 	t.records.endFilling()
-	rows := Slot(t.records.Len())
-	t.index.reserve(int(rows))
-	for slot := range rows {
-		t.records.Prefetch(uint32(min(slot+scanAhead, rows-1)), false)
-		t.index.insert(t.index.key(slot), slot)
+	t.index.reserve(t.Slots())
+	for _, slab := range t.records.ends() {
+		for slot := slab.first; slot < slab.end; slot++ {
+			t.PrefetchRow(min(slot+scanAhead, slab.end-1), false)
+			t.index.insert(t.index.key(slot), slot)
+		}
 	}
 	t.recount()
 }

@@ -29,14 +29,20 @@ func TestALoadedTableIsLikeOneThatWasWritten(t *testing.T) {
 			}
 			slices.Sort(keys)
 			loader := m.Load()
-			for slot, key := range keys {
+			var next [Slabs]uint32
+			for _, key := range keys {
 				if !loader.Add(rowOf(key)) {
 					t.Fatalf("key %x was refused", key)
 				}
 				if loader.Add(rowOf(key)) {
 					t.Fatalf("key %x was taken twice", key)
 				}
-				m.rows[key], m.slots[key] = rowOf(key), Slot(slot)
+				slab := 0
+				if rowOf(key).Deleted() {
+					slab = 1
+				}
+				m.rows[key], m.slots[key] = rowOf(key), SlotAt(slab, next[slab])
+				next[slab]++
 			}
 			loader.Finish()
 			if m.records.mappings != nil && m.records.gathered > m.records.filled() {

@@ -54,7 +54,7 @@ func locate(slots []Slot, tables []*Table, keys []row.Key) {
 	for i, key := range keys {
 		slots[i] = segments[i].guess(prefixOf(key))
 		if slots[i] != NoSlot {
-			records = append(records, &tables[i].records.record(uint32(slots[i]))[0])
+			records = append(records, &tables[i].records.own(slots[i])[0])
 		}
 	}
 	prefetch.Each(records, valueOffset)
@@ -113,7 +113,9 @@ func (t *Table) FindValues(slots []Slot, values [][]byte, keys []row.Key) {
 				continue
 			}
 		}
-		if t.isLive(slots[i]) {
+		if slots[i].isNarrow() {
+			_, _, values[i] = t.Fields(slots[i])
+		} else if t.hasValue(slots[i]) {
 			values[i] = t.records.record(uint32(slots[i]))[valueOffset:end:end]
 		}
 	}
@@ -123,14 +125,16 @@ func (t *Table) FindValues(slots []Slot, values [][]byte, keys []row.Key) {
 func (t *Table) PrefetchIndex(key row.Key) { t.index.prefetch(key) }
 
 // PrefetchRow asks for a row's key and version, or for the whole of it.
-func (t *Table) PrefetchRow(slot Slot, whole bool) { t.records.Prefetch(uint32(slot), whole) }
+func (t *Table) PrefetchRow(slot Slot, whole bool) {
+	t.records.shelfOf(slot).Prefetch(slot.number(), whole)
+}
 
 // PrefetchRows asks for the whole of each row that Locate has found.
 func (t *Table) PrefetchRows(slots []Slot) {
 	records := make([]*byte, 0, prefetch.Batch)
 	for _, slot := range slots {
 		if slot != NoSlot {
-			records = append(records, &t.records.record(uint32(slot))[0])
+			records = append(records, &t.records.own(slot)[0])
 		}
 	}
 	prefetch.Each(records, t.records.stride)

@@ -16,9 +16,6 @@ type entry uint64
 // vacant is no entry. It sorts after all others, and no slab reaches its slot.
 const vacant entry = math.MaxUint64
 
-// maxSlots is how many slots an entry can name.
-const maxSlots = math.MaxUint32 >> 1
-
 func newEntry(key row.Key, slot Slot) entry {
 	e := entry(prefixOf(key))<<32 | entry(slot)<<1
 	return e | entry(bits.OnesCount64(uint64(e))&1)

@@ -74,26 +74,36 @@ func (s *Staged) Holds(i int, r *row.Row) bool {
 // SetStaged is Set for the i'th row of a batch, whose key must be the slot's. The row keeps the checksum
 // that it was sealed with, so it is not Intact if a bit has flipped since, or if the slot is another row's.
 func (t *Table) SetStaged(slot Slot, from *Staged, i int) {
-	record, staged := t.records.At(uint32(slot)), from.record(i)
+	staged := from.record(i)
 	if !from.live[i] {
 		staged = staged[:valueOffset]
 	}
-	copy(record[versionOffset:], staged[versionOffset:])
-	binary.LittleEndian.PutUint32(record[from.stride:], from.sums[i])
-	t.noteSet(slot, row.Version(binary.LittleEndian.Uint64(staged[versionOffset:])), from.live[i])
+	if slot.isNarrow() {
+		var value []byte
+		if from.live[i] {
+			value = staged[valueOffset:]
+		}
+		t.setNarrow(slot, uint64(versionOf(staged)), value, func([]byte) uint32 { return from.sums[i] })
+	} else {
+		record := t.records.At(uint32(slot))
+		copy(record[versionOffset:], staged[versionOffset:])
+		binary.LittleEndian.PutUint32(record[from.stride:], from.sums[i])
+		t.setLive(slot, from.live[i])
+	}
+	t.noteSet(slot, versionOf(staged))
 }
 
 // Overwrite is SetStaged for a run of rows from first on, given the likely slot of each row of the batch. It returns where the run ended.
 //
-// The run ends at any row but the usual one. That has a value and a version above covered. Its slot holds an older
+// The run ends at any row but the usual one. That has a value and a version above covered. Its slot is wide, and holds an older
 // value of the same key, which is Intact and no newer than ceiling.
 func (t *Table) Overwrite(likely []Slot, from *Staged, first int, covered, ceiling row.Version) (end int) {
 	if t.restamped != t.restampedCopy {
 		return first
 	}
-	for end = first; end < len(likely) && likely[end] != NoSlot && from.live[end] && t.isLive(likely[end]); end++ {
+	for end = first; end < len(likely) && likely[end] < firstNarrow && from.live[end] && t.hasValue(likely[end]); end++ {
 		// The rows of a long block have left the nearest caches since they were decoded.
-		if later := end + rowsAhead; later < len(likely) && likely[later] != NoSlot {
+		if later := end + rowsAhead; later < len(likely) && likely[later] < firstNarrow {
 			prefetch.Bytes(t.records.record(uint32(likely[later])))
 			t.prefetchStamp(likely[later])
 		}

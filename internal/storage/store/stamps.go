@@ -42,24 +42,29 @@ func (s Stamps) Has(stamp Stamp) bool {
 
 // StampWith stamps every row with *current, and each that is set from now on with what that is then.
 func (t *Table) StampWith(current *Stamp) {
-	t.current, t.stamps = current, slices.Repeat([]Stamp{*current}, int(t.records.Len()))
+	t.current, t.records.stamps = current, slices.Repeat([]Stamp{*current}, int(t.records.Len()))
+	if narrow := t.records.narrow; narrow != nil {
+		narrow.stamps = slices.Repeat([]Stamp{*current}, int(narrow.Len()))
+	}
 	t.recount()
 }
 
 // Stamped reports whether a row's stamp is among some. In a table that keeps none, every row's is.
 func (t *Table) Stamped(slot Slot, wanted Stamps) bool {
-	return t.current == nil || wanted.Has(t.stamps[slot])
+	return t.current == nil || wanted.Has(*t.stampOf(slot))
 }
+
+func (t *Table) stampOf(slot Slot) *Stamp { return &t.records.shelfOf(slot).stamps[slot.number()] }
 
 func (t *Table) stamp(slot Slot) {
 	if t.current != nil {
-		t.stamps[slot] = *t.current
+		*t.stampOf(slot) = *t.current
 	}
 }
 
 func (t *Table) prefetchStamp(slot Slot) {
 	if t.current != nil {
-		prefetch.Bytes(t.stamps[slot : slot+1])
+		prefetch.Value(t.stampOf(slot))
 	}
 }
 
@@ -84,7 +89,7 @@ func (t *Table) ScanStamped(first row.Key, wanted Stamps) iter.Seq[Slot] {
 				if e == vacant {
 					continue
 				}
-				if skipped++; !wanted.Has(t.stamps[e.slot()]) && skipped <= mostSkipped {
+				if skipped++; !wanted.Has(*t.stampOf(e.slot())) && skipped <= mostSkipped {
 					continue
 				}
 				if slots, skipped = append(slots, e.slot()), 0; len(slots) == cap(slots) && !flush() {

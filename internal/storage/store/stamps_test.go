@@ -45,8 +45,8 @@ func TestAScanOfStampsFindsEveryWriteAndDeleteThoughRowsMove(t *testing.T) {
 	}
 	reused := table.ID().Key(rows)
 	table.Set(table.Insert(reused), 2, make([]byte, table.ID().Width()))
-	for table.Sparse() {
-		table.Compact(func(_, _ Slot) {})
+	for table.Sparse(Ample) {
+		table.Compact(Ample, func(_, _ Slot) {})
 	}
 	if want := slices.Sorted(slices.Values(append(changed, reused))); !slices.Equal(table.keysStamped(StampsOf(1, 1)), want) {
 		t.Errorf("it finds %d rows, and %d have changed", len(table.keysStamped(StampsOf(1, 1))), len(want))
@@ -67,7 +67,7 @@ func TestStampsAreCounted(t *testing.T) {
 	const rows = 10_000
 	table, _ := newStampedTable(t, rows)
 	with := table.Bytes()
-	if table.stamps = nil; with-table.Bytes() < rows {
+	if table.records.stamps = nil; with-table.Bytes() < rows {
 		t.Errorf("they count for %d bytes", with-table.Bytes())
 	}
 }

@@ -4,6 +4,7 @@
 //
 //	| 8 bytes: key | 8 bytes: version | value | 4 bytes: checksum |
 //
+// Tombstones have a second slab, without room for a value; see narrow.go.
 // An index of about ten bytes a row finds them by key and lists them in key order.
 //
 // Nothing here locks. Reads may run together; a write must run alone.
@@ -24,20 +25,18 @@ const (
 	checksumBytes = 4
 )
 
-// Slot is where a row lives. Slots are dense from zero, so they can index
-// other state about a row. A row keeps its slot until Remove frees it for reuse, or Compact moves it.
+// Slot is where a row lives. A row keeps its slot until Remove frees it for reuse, or Compact moves it.
 type Slot uint32
 
 // Table is a set of rows, tombstones included.
 type Table struct {
 	id      row.Table
-	records Slab
+	records records
 	index   index
-	// live has a bit for each slot, set if the row has a value.
+	// live has a bit for each wide slot, set if the row has a value.
 	live       []uint64
 	tombstones int
-	// stamps has one for each slot, unless current is nil; see stamps.go.
-	stamps  []Stamp
+	// current is nil, unless rows are stamped; see stamps.go.
 	current *Stamp
 	// newest is at or above the version of every row.
 	newest row.Version
@@ -46,8 +45,6 @@ type Table struct {
 	restamped, restampedCopy row.Version
 	// writes counts the changes to rows.
 	writes uint64
-	// compactFrom is how far a Compact that is under way has filled the free slots, or zero.
-	compactFrom Slot
 	// layers holds a dense table's values, by slot. They are replaced and
 	// never written to, so a reader may keep one after it lets go of its lock.
 	layers     [][]byte
@@ -59,7 +56,8 @@ type Table struct {
 
 // NewTable returns an empty table. Close returns its memory.
 func NewTable(id row.Table) *Table {
-	t := &Table{id: id, records: *NewSlab(valueOffset + id.Width() + checksumBytes)}
+	t := &Table{id: id}
+	t.records.Slab = *NewSlab(valueOffset + id.Width() + checksumBytes)
 	t.index = newIndex(&t.records, func(Slot) {})
 	return t
 }
@@ -81,12 +79,12 @@ func (t *Table) Writes() uint64 { return t.writes }
 
 // Bytes returns the memory that the table occupies.
 func (t *Table) Bytes() int64 {
-	return t.records.Bytes() + t.index.bytes + t.layerBytes + 8*int64(cap(t.live)) + int64(cap(t.stamps))
+	return t.records.bytes() + t.index.bytes + t.layerBytes + 8*int64(cap(t.live))
 }
 
 // Close empties the table. No value of a fixed-width row may be used afterwards.
 func (t *Table) Close() {
-	t.records.Close()
+	t.records.close()
 	*t = Table{id: t.id, records: t.records, index: newIndex(&t.records, t.index.onDamage), writes: t.writes + 1, total: t.total, counted: t.counted, current: t.current}
 	t.recount()
 }
@@ -107,30 +105,37 @@ func (t *Table) Find(key row.Key) (Slot, bool) {
 func (t *Table) TellingBits(key row.Key) int { return t.index.tellingBits(key) }
 
 // Insert adds a tombstone of version zero, which is not Intact until it is Set. The key must be absent.
-func (t *Table) Insert(key row.Key) Slot {
-	slot := t.allocate(key)
+// Its slot has room for a value.
+func (t *Table) Insert(key row.Key) Slot { return t.InsertFor(key, false) }
+
+// InsertFor is Insert, given whether the row is about to be Set as a tombstone, which needs no such room.
+func (t *Table) InsertFor(key row.Key, isDelete bool) Slot {
+	slot := t.allocate(key, isDelete)
 	t.index.insert(key, slot)
 	t.recount()
 	return slot
 }
 
-// allocate is Insert, but leaves the index alone.
-func (t *Table) allocate(key row.Key) Slot {
-	slot := Slot(t.records.Allocate())
-	if slot >= maxSlots {
-		panic("store: 2^31 rows of one table in one partition; the cluster needs more partitions")
-	}
-	binary.LittleEndian.PutUint64(t.records.At(uint32(slot)), uint64(key))
-	if int(slot/64) == len(t.live) {
+// allocate is InsertFor, but leaves the index alone.
+func (t *Table) allocate(key row.Key, isDelete bool) Slot {
+	slot := t.newSlot(isDelete && !t.id.Dense())
+	binary.LittleEndian.PutUint64(t.records.own(slot), uint64(key))
+	t.tombstones++
+	return slot
+}
+
+// newSlot takes a free slot, and makes room for all that is kept beside its record.
+func (t *Table) newSlot(isNarrow bool) Slot {
+	slot := t.records.allocate(isNarrow)
+	if !isNarrow && int(slot/64) == len(t.live) {
 		t.live = append(t.live, 0)
 	}
-	if t.current != nil && int(slot) == len(t.stamps) {
-		t.stamps = append(t.stamps, *t.current)
+	if s := t.records.shelfOf(slot); t.current != nil && int(slot.number()) == len(s.stamps) {
+		s.stamps = append(s.stamps, *t.current)
 	}
 	if t.id.Dense() && int(slot) == len(t.layers) {
 		t.layers = append(t.layers, nil)
 	}
-	t.tombstones++
 	return slot
 }
 
@@ -145,26 +150,30 @@ func (t *Table) Set(slot Slot, version row.Version, value []byte) {
 
 // Adopt is Set, but keeps a layer's very bytes, to which nobody may write afterwards. Any other value is still copied.
 func (t *Table) Adopt(slot Slot, version row.Version, value []byte) {
+	if value != nil && !t.id.Dense() && len(value) != t.id.Width() {
+		panic(fmt.Sprintf("store: a value of %d bytes in table %v", len(value), t.id))
+	}
+	if slot.isNarrow() {
+		t.setNarrow(slot, uint64(version), value, RecordSum)
+		t.noteSet(slot, version)
+		return
+	}
 	record := t.records.At(uint32(slot))
-	switch {
-	case t.id.Dense():
+	if t.id.Dense() {
 		t.layerBytes += int64(len(value) - len(t.layers[slot]))
 		t.layers[slot] = value
 		t.recount()
-	case value == nil:
-	case len(value) == len(record)-valueOffset-checksumBytes:
+	} else {
 		copy(record[valueOffset:], value)
-	default:
-		panic(fmt.Sprintf("store: a value of %d bytes in table %v", len(value), t.id))
 	}
 	binary.LittleEndian.PutUint64(record[versionOffset:], uint64(version))
-	t.noteSet(slot, version, value != nil)
+	t.setLive(slot, value != nil)
+	t.noteSet(slot, version)
 	binary.LittleEndian.PutUint32(record[len(record)-checksumBytes:], t.checksum(slot, record))
 }
 
-// noteSet brings all that is kept beside the records up to date with one of them.
-func (t *Table) noteSet(slot Slot, version row.Version, live bool) {
-	t.setLive(slot, live)
+// noteSet follows the writing of a record.
+func (t *Table) noteSet(slot Slot, version row.Version) {
 	t.stamp(slot)
 	t.writes++
 	t.newest = max(t.newest, version)
@@ -179,13 +188,18 @@ func (t *Table) Row(slot Slot) (found row.Row) {
 
 // Fields is Row in three parts, which are returned in registers.
 func (t *Table) Fields(slot Slot) (key row.Key, version row.Version, value []byte) {
-	record := t.records.At(uint32(slot))
+	record := t.records.own(slot)
 	key = row.Key(binary.LittleEndian.Uint64(record))
 	version = row.Version(binary.LittleEndian.Uint64(record[versionOffset:]))
 	switch {
 	case t.id.Dense():
 		value = t.layers[slot]
-	case t.isLive(slot):
+	case slot.isNarrow():
+		if record = t.records.narrow.revived[slot]; record != nil {
+			end := len(record) - checksumBytes
+			value = record[valueOffset:end:end]
+		}
+	case t.hasValue(slot):
 		end := len(record) - checksumBytes
 		value = record[valueOffset:end:end]
 	}
@@ -220,26 +234,27 @@ func (t *Table) Restamped() row.Version { return t.restamped }
 
 // Written returns the version that a row was Set at, whatever Restamp has done since.
 func (t *Table) Written(slot Slot) row.Version {
-	return row.Version(binary.LittleEndian.Uint64(t.records.At(uint32(slot))[versionOffset:]))
+	return versionOf(t.records.own(slot))
 }
 
 // Remove forgets a row, leaving no tombstone. The row must be Intact; see Discard.
 func (t *Table) Remove(slot Slot) {
 	t.unlist(slot)
-	t.records.Free(uint32(slot))
+	t.records.shelfOf(slot).Free(slot.number())
 }
 
 // Retire is Remove for a table that is being emptied. The slot is never used again, and so
 // its memory can go back to the system with that of its neighbours. Bytes still counts it.
 func (t *Table) Retire(slot Slot) {
 	t.unlist(slot)
-	t.records.Retire(uint32(slot))
+	t.records.shelfOf(slot).Retire(slot.number())
 }
 
 func (t *Table) unlist(slot Slot) {
 	t.Set(slot, 0, nil)
 	t.tombstones--
 	t.index.remove(slot)
+	t.erase(slot)
 	t.recount()
 }
 
@@ -266,17 +281,30 @@ func (t *Table) Scan(first, last row.Key) iter.Seq[Slot] {
 }
 
 func (t *Table) isLive(slot Slot) bool {
+	if slot.isNarrow() {
+		return t.records.narrow.revived[slot] != nil
+	}
+	return t.hasValue(slot)
+}
+
+// hasValue is isLive for a wide slot.
+func (t *Table) hasValue(slot Slot) bool {
 	return t.tombstones == 0 || t.live[slot/64]>>(slot%64)&1 == 1
 }
 
+// setLive is for a wide slot.
 func (t *Table) setLive(slot Slot, live bool) {
-	if live == t.isLive(slot) {
-		return
+	if live != t.hasValue(slot) {
+		t.live[slot/64] ^= 1 << (slot % 64)
+		t.noteLive(!live, live)
 	}
-	t.live[slot/64] ^= 1 << (slot % 64)
-	if live {
+}
+
+func (t *Table) noteLive(was, is bool) {
+	switch {
+	case is && !was:
 		t.tombstones--
-	} else {
+	case was && !is:
 		t.tombstones++
 	}
 	t.recount()

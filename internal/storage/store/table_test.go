@@ -31,7 +31,7 @@ func newMirror(id row.Table) *mirror {
 func (m *mirror) put(r row.Row) {
 	slot, found := m.Find(r.Key)
 	if !found {
-		slot = m.Insert(r.Key)
+		slot = m.InsertFor(r.Key, r.Deleted())
 		m.slots[r.Key] = slot
 	}
 	m.Set(slot, r.Version, r.Value)
@@ -73,7 +73,7 @@ func (m *mirror) check(t failer) {
 			continue
 		}
 		got := m.Row(slot)
-		if got.Key != key || got.Version != want.Version || got.Deleted() != want.Deleted() || !bytes.Equal(got.Value, want.Value) {
+		if !m.Intact(slot) || got.Key != key || got.Version != want.Version || got.Deleted() != want.Deleted() || !bytes.Equal(got.Value, want.Value) {
 			t.Fatalf("got %v, want %v", got, want)
 		}
 		if want.Deleted() {
