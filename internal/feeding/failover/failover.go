@@ -23,6 +23,8 @@ type Relay struct {
 	Imports, HearsOrigin bool
 	// Session is how far this node has got in taking the partition from it.
 	Session Session
+	// Unasked: this node has chosen to have no session with it, since it has only what the importer gives them both.
+	Unasked bool
 }
 
 // Session is the state of a subscription.

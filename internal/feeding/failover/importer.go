@@ -228,7 +228,7 @@ func (i *Importer) sumUp(now time.Duration, view View) situation {
 			s.ahead = append(s.ahead, sibling)
 		}
 		s.caughtUp = s.caughtUp || sibling.Session == CaughtUp
-		s.behind = s.behind || sibling.Session != CaughtUp
+		s.behind = s.behind || sibling.Session != CaughtUp && !sibling.Unasked
 		siblingHearsOrigin = siblingHearsOrigin || sibling.HearsOrigin && sibling.Suspicion <= self.Suspicion
 	}
 	if self.HearsOrigin || !siblingHearsOrigin {
@@ -256,7 +256,7 @@ func (i *Importer) waitForSick(view View) time.Duration {
 
 func (i *Importer) noteAnswers(now time.Duration, view View) {
 	unanswered := func(relay Relay) bool {
-		return relay.Name != view.Self && relay.Connected && relay.Session == NotAccepted
+		return relay.Name != view.Self && relay.Connected && !relay.Unasked && relay.Session == NotAccepted
 	}
 	maps.DeleteFunc(i.unansweredSince, func(name string, _ time.Duration) bool {
 		return !slices.ContainsFunc(view.Relays, func(relay Relay) bool { return relay.Name == name && unanswered(relay) })

@@ -41,6 +41,8 @@ type sources struct {
 	// choice decides whether this relay imports, and action is what it last decided.
 	choice *failover.Importer
 	action failover.Action
+	// unasked names the siblings that the relay does not subscribe to, because another passes the import on to it.
+	unasked []string
 	// accepted is whether a sender has taken it at its word since it began to say that it imports.
 	accepted bool
 	// nextBid is the earliest that a refused relay may ask again.
@@ -62,11 +64,18 @@ func (c *relayCopy) preferred() bool {
 func (c *relayCopy) subscribeToSiblings(now time.Duration, peers []*replica.Peer) {
 	// A third relay has only what the importer gave it. Each block would come twice, and the second time without its bases.
 	isFed := !c.importing() && slices.ContainsFunc(peers, func(peer *replica.Peer) bool { return c.deliversImport(now, peer) })
+	wereUnasked := c.unasked
+	c.unasked = nil
 	for _, peer := range peers {
 		if !c.IsHolder(peer) {
 			continue
 		}
-		standsBy := isFed && !peer.Offered().Imports(c.ID)
+		// A new session would count as behind, and so end a bid that has had no answer yet.
+		awaitsAnswer := c.choice.State() == failover.Bidding && slices.Contains(wereUnasked, peer.Remote.Name)
+		standsBy := (isFed || awaitsAnswer) && !peer.Offered().Imports(c.ID)
+		if standsBy {
+			c.unasked = append(c.unasked, peer.Remote.Name)
+		}
 		if !standsBy && !slices.Contains(c.choice.Ignored(), peer.Remote.Name) {
 			c.subscribe(now, peer)
 		} else if in := c.InboundFrom(peer); in != nil {
@@ -200,6 +209,7 @@ func (c *relayCopy) stepChoice(now time.Duration, peers []*replica.Peer, site st
 		} else if i := slices.IndexFunc(peers, isIt); i >= 0 {
 			peer := peers[i]
 			relay.Connected, relay.Stuck, relay.Session = true, peer.Stuck(), c.SessionFrom(peer)
+			relay.Unasked = slices.Contains(c.unasked, name)
 			relay.Imports, relay.HearsOrigin = peer.Offered().Imports(c.ID), peer.Offered().Hears.Has(c.ID)
 		}
 		view.Relays = append(view.Relays, relay)
