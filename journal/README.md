@@ -130,6 +130,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Senders judge their relays, by comparing siblings](sick-relays.md)
 - [Going round a slow link](slow-links.md)
 - [A mesh that never recovered from a cut](a-mesh-after-a-cut.md)
+- [Serving comes before catching up](serving-comes-before-catching-up.md)
 - [What a change of sender costs](a-change-of-sender.md)
 - [Blocks that were coded against the wrong base](wrong-bases.md)
 - [Read rates after a failover](read-rates-after-a-failover.md)

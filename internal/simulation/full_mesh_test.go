@@ -189,7 +189,7 @@ func TestARelaysLatePartitionsClaimMoreOfALinkThoughItFeedsOtherRegions(t *testi
 			for c := range w.relay("east", i).replica.Copies {
 				if west := c.Region("west"); west != nil && west.Session != nil {
 					c.RegionFor("south", 0).Session = west.Session // a feed without one would expire
-					weight = west.Session.Peer.Weight()
+					weight = int(west.Session.Peer.Claim().Weight)
 				}
 			}
 		}

@@ -589,8 +589,11 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1256: [Common libraries made every call traced](1256-libraries-make-every-call-traced.md)
 - 1257: [A `Ranker` refused sound models](1257-sound-models-are-refused.md) (fixed in part)
 - 1262: [As shipped, with no capabilities, nodes answered other sites](1262-unprivileged-nodes-answer-other-sites.md)
+- 1261: [A region that returned or reloaded starved a healthy one](1261-a-catch-up-starves-a-serving-region.md)
 - 1263: [A removed region's relays took `egress` over its budget](1263-removed-region-passes-the-egress.md)
 - 1264: [After a freeze, hosts served past the bound though a clock showed it](1264-freeze-that-a-clock-showed.md) (fixed in part)
+- 1265: [A third relay never got its imports, and the next region refused](1265-a-third-relay-never-gets-its-imports.md)
+- 1266: [A region refused beside idle bandwidth](1266-a-region-refuses-beside-idle-bandwidth.md)
 - 1281: [Dense layers took hosts and relays far past their memory limit](1281-layers-pass-the-memory-limit.md)
 - 1282: [The kernel kills a host that shares its limit with another process](1282-host-under-a-shared-limit.md)
 - 1283: [A relay that ran within its limit cannot load its own folder](1283-relay-cannot-load-its-own-folder.md) (open)

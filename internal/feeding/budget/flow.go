@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/precedence"
 )
 
 const (
@@ -29,7 +31,7 @@ type Flow struct {
 	// accepted says that the far end dialled.
 	accepted bool
 
-	weight  int // at the last Ask
+	claim   precedence.Claim // at the last Ask
 	waiting bool
 	askedAt time.Duration
 	served  recent
@@ -60,12 +62,12 @@ type Turn struct {
 	Rate float64
 }
 
-// Ask puts the flow in line for a turn. Its weight is about the number of its feeds that have a backlog.
-func (f *Flow) Ask(weight int) {
+// Ask puts the flow in line for a turn.
+func (f *Flow) Ask(claim precedence.Claim) {
 	if !f.waiting {
 		f.askedAt = f.limiter.now
 	}
-	f.weight, f.waiting = weight, true
+	f.claim, f.waiting = claim, true
 }
 
 // Waiting reports whether the flow is in line for a turn.
@@ -140,7 +142,7 @@ func (f *Flow) rank() float64 {
 	if f.isStarved() {
 		return -f.waited().Seconds()
 	}
-	return (f.served.amount + f.committed) / float64(cmp.Or(f.weight, f.link.greatestWeight, 1))
+	return (f.served.amount + f.committed) / cmp.Or(f.weight(), f.link.greatestWeight, 1)
 }
 
 // rate is the tighter of the flow's accounts.
@@ -170,20 +172,20 @@ func (f *Flow) stalled(cost float64) bool {
 // FairRate is the flow's part, by weight, of the tighter of its budgets. It leaves out what the
 // other flows need to stay alive, which on a thin budget is most of it, whatever their weights.
 func (f *Flow) FairRate() float64 {
-	own := max(f.weight, 1)
+	own := cmp.Or(f.weight(), 1)
 	onLink, all := own, own
 	for _, other := range f.limiter.flows {
 		if other == f {
 			continue
 		}
-		all += other.weight
+		all += other.weight()
 		if other.link == f.link {
-			onLink += other.weight
+			onLink += other.weight()
 		}
 	}
-	rate := spareRate(f.link.earning(), f.link.flows) * float64(own) / float64(onLink)
+	rate := spareRate(f.link.earning(), f.link.flows) * own / onLink
 	if egress := f.limiter.egress; egress != nil {
-		rate = min(rate, spareRate(egress.earning(), len(f.limiter.flows))*float64(own)/float64(all))
+		rate = min(rate, spareRate(egress.earning(), len(f.limiter.flows))*own/all)
 	}
 	return rate
 }

@@ -70,9 +70,31 @@ func (a *account) settled() float64 {
 
 // mayFly reports whether the flow's accounts allow it more bytes in flight.
 func (f *Flow) mayFly() bool {
-	return !slices.ContainsFunc(f.limits(), func(l *limit) bool {
-		return f.inFlight >= flightPart*(min(l.rate, l.unborrowed)*maxFlight.Seconds()-l.inFlight)
-	})
+	if f.inFlight >= f.link.mostInFlight() {
+		return false
+	}
+	egress := f.limiter.egress
+	if egress == nil {
+		return true
+	}
+	most := egress.mostInFlight()
+	if f.link.flows == len(f.limiter.flows) || f.link.inFlight < most {
+		return f.inFlight < most
+	}
+	// Under the egress a link's flows count as one, or a slow link with many would leave the others nothing.
+	// Each counts for no more than this one has, so that those which are stalled do not stop a sound one beside them.
+	together := 0.0
+	for _, other := range f.limiter.flows {
+		if other.link == f.link {
+			together += min(other.inFlight, f.inFlight)
+		}
+	}
+	return together < most
+}
+
+// mostInFlight is what one flow may have in flight, beside what all have now.
+func (l *limit) mostInFlight() float64 {
+	return flightPart * (min(l.rate, l.unborrowed)*maxFlight.Seconds() - l.inFlight)
 }
 
 // lifeline is the payload that a flow may have in flight whatever the others have, so that their lost packets do

@@ -18,6 +18,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/precedence"
 )
 
 // Limiter is one node's way out of its site.
@@ -43,7 +45,10 @@ type limit struct {
 	// A link has so many flows, of which the far end has dialled those that were accepted.
 	flows, accepted int
 	// greatestWeight is that of the link's heaviest flow, as of the last Deal.
-	greatestWeight int
+	greatestWeight float64
+	// claims is the sum of a link's flows' claims, and discount what their catching up is weighed by. Both are as of the last Deal.
+	claims   precedence.Claim
+	discount float64
 }
 
 // Usage is what a node has sent on one link.
@@ -76,7 +81,7 @@ func (lim *Limiter) SetBudgets(now time.Duration, links map[string]float64, egre
 	lim.applyShare()
 }
 
-func (lim *Limiter) newLimit() *limit { return &limit{account: account{now: lim.now}} }
+func (lim *Limiter) newLimit() *limit { return &limit{account: account{now: lim.now}, discount: 1} }
 
 func (lim *Limiter) setEgress(budget float64) {
 	if budget <= 0 {
@@ -173,15 +178,16 @@ func (lim *Limiter) open(site string, link *limit) *Flow {
 //
 // The flow that has lately sent least for its weight goes first. So busy flows
 // share a link, and the egress, by weight, however long their backlogs are,
-// and a flow with only a ping to send is next in line.
+// and a flow with only a ping to send is next in line. Catching up weighs less while those who serve need that.
 func (lim *Limiter) Deal(now time.Duration, give func(*Flow, Turn)) {
 	lim.advance(now)
+	lim.applyPrecedence()
 	for _, flow := range lim.flows {
 		flow.link.greatestWeight = 0
 	}
 	var waiting []*Flow
 	for _, flow := range lim.flows {
-		flow.link.greatestWeight = max(flow.link.greatestWeight, flow.weight)
+		flow.link.greatestWeight = max(flow.link.greatestWeight, flow.claim.Weight)
 		if flow.waiting && flow.restUntil <= lim.now {
 			flow.served.decay(lim.now)
 			waiting = append(waiting, flow)

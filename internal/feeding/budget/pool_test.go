@@ -32,8 +32,10 @@ type pooledSite struct {
 	random   *rand.Rand
 	pools    []*share.Pool
 	pressure []mux.Pressure
-	conns    []*conn
-	inForce  []budget.Share
+	// inAsia, if it is not nil, is each node's pressure on a second link.
+	inAsia  []mux.Pressure
+	conns   []*conn
+	inForce []budget.Share
 	// longestDelay is that of a request, and of its answer.
 	longestDelay time.Duration
 	events       []event
@@ -104,8 +106,11 @@ func (s *pooledSite) tick(i int, own budget.Share) {
 		return
 	}
 	links := map[string]share.Link{"eu": {Budget: s.links["eu"], Pressure: s.pressure[i]}}
+	if s.inAsia != nil {
+		links["asia"] = share.Link{Budget: s.links["eu"], Pressure: s.inAsia[i]}
+	}
 	if s.egress > 0 {
-		links[budget.Egress] = share.Link{Budget: s.egress, Pressure: s.pressure[i]}
+		links[budget.Egress] = share.Link{Budget: s.egress, Pressure: s.pressure[i].Plus(links["asia"].Pressure)}
 	}
 	pool.Observe(s.now, links)
 	request, askedAt := pool.Request(s.now), s.now
@@ -128,16 +133,8 @@ func (s *pooledSite) elect(group, leader int) {
 }
 
 // parts returns the part of some budget that each node spends, once it has settled.
-func (s *pooledSite) parts(bitsPerSecond float64) (parts []float64) {
-	s.run(3 * budget.Window)
-	for _, c := range s.conns {
-		c.bytes = 0
-	}
-	s.run(budget.Window)
-	for _, c := range s.conns {
-		parts = append(parts, 8*c.bytes/budget.Window.Seconds()/bitsPerSecond)
-	}
-	return parts
+func (s *pooledSite) parts(bitsPerSecond float64) []float64 {
+	return s.partsOf(bitsPerSecond, s.conns...)
 }
 
 func TestALargeLayerGetsWhatTheOtherNodesCanSpare(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/internal/feeding/precedence"
 )
 
 func TestProgressTellsAFullLinkFromAStalledOne(t *testing.T) {
@@ -30,7 +31,7 @@ func TestProgressTellsAFullLinkFromAStalledOne(t *testing.T) {
 				t.Fatal(err)
 			}
 			if c.wantsTurn {
-				flow.Ask(1)
+				flow.Ask(precedence.Claim{Weight: 1})
 			}
 			var counters budget.Counters
 			run := func(span time.Duration) budget.Progress {

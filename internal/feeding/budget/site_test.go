@@ -1,9 +1,11 @@
 package budget_test
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/internal/feeding/precedence"
 )
 
 const (
@@ -42,6 +44,38 @@ type conn struct {
 	cut      bool    // nothing is acknowledged
 	counters budget.Counters
 	bytes    float64
+	// It has so many feeds, or else as many as its weight. They are all catching up, or else need so many bytes a second.
+	feeds      int
+	catchingUp bool
+	need       float64
+	// carries is the bytes that are acknowledged in a step. Zero is all.
+	carries int
+	// roundTrip, unless zero, is how long an acknowledgement takes. unacked has what was sent in each of its steps.
+	roundTrip time.Duration
+	unacked   []int
+}
+
+func (c *conn) acknowledge() {
+	if c.roundTrip == 0 {
+		c.counters.Unacked -= min(c.counters.Unacked, cmp.Or(c.carries, c.counters.Unacked))
+		return
+	}
+	latest := c.counters.Unacked
+	for _, bytes := range c.unacked {
+		latest -= bytes
+	}
+	if c.unacked = append(c.unacked, latest); len(c.unacked) >= int(c.roundTrip/budget.Step) {
+		c.counters.Unacked -= c.unacked[0]
+		c.unacked = c.unacked[1:]
+	}
+}
+
+func (c *conn) claim() precedence.Claim {
+	claim := precedence.Claim{Weight: float64(c.weight), Need: c.need, Feeds: cmp.Or(c.feeds, c.weight)}
+	if c.catchingUp {
+		claim.CatchingUp, claim.Behind = claim.Weight, claim.Feeds
+	}
+	return claim
 }
 
 func newSite(nodes int, links map[string]float64, egress float64) *site {
@@ -91,7 +125,7 @@ func (s *site) run(span time.Duration) {
 			for _, c := range n.conns {
 				if !c.cut {
 					s.transmit(c, int(c.loss*float64(c.counters.Unacked)))
-					c.counters.Unacked = 0
+					c.acknowledge()
 				}
 			}
 			if n.paused {
@@ -123,7 +157,7 @@ func (s *site) step(n *node) {
 		dealt = false
 		for flow, c := range n.conns {
 			if flow.Observe(s.now, c.counters); c.weight > 0 {
-				flow.Ask(c.weight)
+				flow.Ask(c.claim())
 			}
 		}
 		n.limiter.Deal(s.now, func(flow *budget.Flow, turn budget.Turn) {

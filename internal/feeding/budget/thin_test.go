@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/internal/feeding/precedence"
 )
 
 const leastBudget = 100e3
@@ -49,7 +50,7 @@ func (n *thinNode) run(span time.Duration) {
 			}
 			p.flow.Observe(n.now, p.counters)
 			if n.now >= p.lastTurn+p.pause {
-				p.flow.Ask(p.weight)
+				p.flow.Ask(precedence.Claim{Weight: float64(p.weight)})
 			}
 			p.silent = max(p.silent, n.now-p.lastTurn)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/internal/feeding/precedence"
 )
 
 // Whatever one reading of a connection's counters says, the link is back to its full rate three windows later.
@@ -30,7 +31,7 @@ func TestNoReadingOfACounterStopsALink(t *testing.T) {
 		send := func(length time.Duration) float64 {
 			before := counters.Sent
 			for end := now + length; now < end; now += budget.Step {
-				flow.Ask(1)
+				flow.Ask(precedence.Claim{Weight: 1})
 				limiter.Deal(now, func(_ *budget.Flow, turn budget.Turn) {
 					counters.Sent += uint64(turn.Bytes)
 					counters.Segments += uint32(turn.Bytes / turn.Unit)

@@ -23,6 +23,7 @@ type class struct {
 	round  [lanes]uint64
 	// rate is the bytes a second that the class can count on, and weight its claim. Both are as of the last frame.
 	rate, weight float64
+	catchUp      catchUpRecord
 
 	credit layerCredit
 	// lastLayers had the last turn for layers.
@@ -67,9 +68,12 @@ func (c *Conn) divideAmongModels(elapsed time.Duration) {
 	}
 	memory := (c.options.Target / usesInTarget).Seconds()
 	fading := math.Exp(-max(elapsed, 0).Seconds() / memory)
-	var weights, recentBytes float64
 	for _, k := range c.classes {
 		k.weight = c.claimOf(k)
+	}
+	c.applyPrecedence()
+	var weights, recentBytes float64
+	for _, k := range c.classes {
 		k.recentBytes *= fading
 		weights += k.weight
 		recentBytes += k.recentBytes

@@ -28,14 +28,14 @@ func TestAModelGetsOnlyItsShareHoweverLateItIs(t *testing.T) {
 		for _, told := range []float64{linkRate, math.Inf(1)} {
 			c := openShared()
 			base, ads := attachModel(c, partition.BaseModel, RowLane, 1<<40), attachModel(c, "ads", lane, 1<<40)
-			onTime := c.Weight()
+			onTime := int(c.Claim().Weight)
 			ads.stream.SetLateness(LateSteps, true)
 			runUntilBound(c, told)
 			if part := float64(ads.sent) / float64(ads.sent+base.sent); math.Abs(part-0.25) > 0.01 {
 				t.Errorf("in lane %d at a rate of %v, ads got %.3f of the bytes", lane, told, part)
 			}
-			if c.Weight() != onTime {
-				t.Errorf("in lane %d the connection's weight went from %d to %d", lane, onTime, c.Weight())
+			if int(c.Claim().Weight) != onTime {
+				t.Errorf("in lane %d the connection's weight went from %d to %d", lane, onTime, int(c.Claim().Weight))
 			}
 		}
 	}

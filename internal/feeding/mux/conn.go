@@ -114,10 +114,10 @@ type Conn struct {
 	trend      backlogTrend
 	// classes has one for each model that has had a stream; see class.go.
 	classes []*class
-	// rate is the connection's share of its link at the last call of Next, which was at framedAt. weight is the last that Weight returned.
+	// rate is the connection's share of its link at the last call of Next, which was at framedAt. weight is that of the last Claim.
 	rate     float64
 	framedAt time.Duration
-	weight   int
+	weight   float64
 	// lastTurnBytes is for TurnBytes.
 	lastTurnBytes int
 	// ping is the last one received. Marks are dated from it, so it and its arrival are kept twice, and read so that marks look older.
@@ -186,7 +186,7 @@ func (c *Conn) Receive(now time.Duration, encoded []byte) error {
 	if err := c.decodeFrame(encoded, &frame); err != nil {
 		return fmt.Errorf("malformed frame from %s: %w", c.options.Name, err)
 	}
-	if !c.mayHaveSent(now, frame.Echo) || !c.mayHaveSent(now, frame.Backing.GetPing()) {
+	if !c.mayHaveSent(now, frame.Echo) || !c.mayHaveSent(now, frame.Backing.GetPing()) || !c.mayHaveSent(now, frame.Brokerage.GetSublease().GetPing()) {
 		return fmt.Errorf("malformed frame from %s: it echoes a ping that was never sent", c.options.Name)
 	}
 	if err := cmp.Or(c.joinPart(&frame), c.joinCatalog(&frame)); err != nil {

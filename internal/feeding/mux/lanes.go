@@ -193,7 +193,7 @@ func (c *Conn) layerWeight(k *class) int {
 	if !k.hasBudget() {
 		return 0
 	}
-	eachGets, most := c.rate/float64(max(c.weight, 1)), float64(max(c.options.Partitions, 8))
+	eachGets, most := c.rate/max(c.weight, 1), float64(max(c.options.Partitions, 8))
 	needed := 0.0
 	for _, stream := range k.queues[LayerLane] {
 		if demand := stream.demand[LayerLane]; c.framedAt < demand.Lost {

@@ -102,7 +102,7 @@ func TestALayerBorrowsFromTheLinksOtherConnections(t *testing.T) {
 	layer := attachLane(c, LayerLane, 0.4*linkRate*90, false)
 	var frame []byte
 	for now := time.Duration(0); now < testBound && layer.left > 0; {
-		weight := float64(c.Weight())
+		weight := c.Claim().Weight
 		rate := linkRate * weight / (weight + others)
 		frame = c.Next(now, frame[:0], rate)
 		now += time.Duration(float64(len(frame)) / rate * 1e9)

@@ -1,7 +1,6 @@
 package mux
 
 import (
-	"math"
 	"slices"
 	"sort"
 	"time"
@@ -58,6 +57,8 @@ type Stream struct {
 	// late and claimsMore are as SetLateness left them.
 	late       int
 	claimsMore bool
+	// catchingUp is as SetCatchingUp left it.
+	catchingUp bool
 	standing   Standing
 	rowBacklog int64
 	// yielded says that its last turn for rows was told to; see ration.go.
@@ -107,42 +108,12 @@ func (s *Stream) RequestTurns(rows, layers bool) {
 }
 
 // SetLateness says how many steps the stream is behind, from 0 to LateSteps,
-// and whether that also raises the connection's Weight, at the cost of the node's other connections.
+// and whether that also raises the connection's Claim, at the cost of the node's other connections.
 func (s *Stream) SetLateness(steps int, claimsMore bool) {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
 	s.late = steps
 	s.claimsMore = claimsMore
-}
-
-// Weight returns the connection's claim on budgets that it shares: one for each partition that is waiting
-// to send. A late one may count for more; see SetLateness.
-// A model that shares the links with others claims just its share, however late it is.
-func (c *Conn) Weight() int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	claims := 0.0
-	for _, k := range c.classes {
-		if c.shareOf(k.model) == 1 {
-			claims += float64(c.weightOfOnlyModel(k))
-		} else if k.hasWork() {
-			claims += c.claimOf(k)
-		}
-	}
-	c.weight = max(int(math.Ceil(claims)), c.padding)
-	return c.weight
-}
-
-func (c *Conn) weightOfOnlyModel(k *class) int {
-	weight := 0
-	for _, stream := range k.queues[RowLane] {
-		if stream.claimsMore {
-			weight += 1 << (stream.late / 2) // gently, or the pings of other connections would wait too long
-		} else {
-			weight++
-		}
-	}
-	return max(weight, len(k.queues[LayerLane]), c.padding) + c.layerWeight(k)
 }
 
 // waiting returns how many copies are waiting to send.

@@ -72,6 +72,8 @@ type Outbound struct {
 	// roundsInVain is the Sender's, as of the last turn.
 	roundsInVain int
 	course       course
+	// gate follows the receiver's own, and so tells whether that serves or is catching up.
+	gate frontier.Gate
 	announcing
 	succession
 }
@@ -101,6 +103,7 @@ func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, the
 	out.Sender = out.Feed.Open(now, request)
 	out.noteOpened(now)
 	out.stream.SetStanding(out.standing())
+	out.stream.SetCatchingUp(out.beginsALoad())
 	if out.Region == nil {
 		out.Sender.RepeatMarks() // they cost no budget, and the last connection may have been a slow one
 	}
@@ -319,7 +322,7 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 		out.end()
 		return messages
 	}
-	if out.Region == nil && turn.Ping != out.answered {
+	if turn.Ping != out.answered {
 		out.stream.SetRowBacklog(out.Sender.RowBacklog())
 	}
 	before := len(messages)
@@ -460,12 +463,19 @@ func (out *Outbound) noteLateness(now time.Duration) {
 	}
 	c := out.copy
 	step := max(1, (c.Bound()-c.Options.Target)/(2*mux.LateSteps))
-	late := now - c.Options.Target - out.Feed.PendingSince()
-	steps := min(max(late/step, 0), mux.LateSteps)
+	age := now - out.Feed.PendingSince()
+	steps := min(max((age-c.Options.Target)/step, 0), mux.LateSteps)
 	// An origin's connections may share an egress, in which one region's backlog must not take another's part, unless it is every
 	// region's. A relay's share only a link. The partitions that it takes over from a sibling all go to one relay at the far end,
 	// so they have a connection to themselves, and gain nothing by turns alone.
 	claimsMore := !c.Node.hooks.SharesEgress || len(c.Regions) == 1
 	out.stream.SetLateness(int(steps), claimsMore)
+	out.gate.Observe(age, c.Bound())
+	out.stream.SetCatchingUp(!out.gate.Admits(age, c.Bound()) || out.beginsALoad())
 	out.stream.SetDemand(mux.RowLane, out.Sender.RowDemand(now))
+}
+
+// beginsALoad reports whether a receiver in another site has nothing yet. Its backlog shows that only once the comparison has ended.
+func (out *Outbound) beginsALoad() bool {
+	return out.Region != nil && out.OpeningFrontier == 0 && out.answered == 0
 }

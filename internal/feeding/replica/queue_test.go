@@ -23,10 +23,11 @@ func TestPartitionsShareAConnectionEvenlyUnlessOneIsLate(t *testing.T) {
 		ages        [2]time.Duration
 		least, most float64
 		weight      int
+		behind      int // partitions that are past the bound
 	}{
-		{[2]time.Duration{45 * time.Second, 0}, 0.7, 1.4, 2},
-		{[2]time.Duration{80 * time.Second, 0}, 6, 64, 5},
-		{[2]time.Duration{time.Hour, 100 * time.Second}, 0.7, 1.4, 16},
+		{[2]time.Duration{45 * time.Second, 0}, 0.7, 1.4, 2, 0},
+		{[2]time.Duration{80 * time.Second, 0}, 6, 64, 5, 0},
+		{[2]time.Duration{time.Hour, 100 * time.Second}, 0.7, 1.4, 16, 1},
 	} {
 		p := newPair(t, func(origin *replica.Options) { origin.FeedMemory = 1 << 30 })
 		p.now = 2 * time.Hour
@@ -43,14 +44,17 @@ func TestPartitionsShareAConnectionEvenlyUnlessOneIsLate(t *testing.T) {
 		if ratio := float64(copies[0].Rows) / float64(copies[1].Rows); !(ratio >= each.least && ratio <= each.most) {
 			t.Errorf("with rows waiting for %v, %d and %d were sent", each.ages, copies[0].Rows, copies[1].Rows)
 		}
-		if got := p.toRelay.Weight(); got != 2 {
+		if got := int(p.toRelay.Claim().Weight); got != 2 {
 			t.Errorf("with rows waiting for %v, the region claims %d of a budget that another needs too", each.ages, got)
+		}
+		if claim := p.toRelay.Claim(); claim.Behind != each.behind || claim.CatchingUp != float64(each.behind) {
+			t.Errorf("with rows waiting for %v, the claim is %+v", each.ages, claim)
 		}
 		for c := range p.origin.Copies {
 			c.RemoveRegion(c.Region("west"))
 		}
-		if p.run(t, 2, untouched); p.toRelay.Weight() < each.weight || p.toRelay.Weight() > 2*each.weight-2 {
-			t.Errorf("with rows waiting for %v, the only region claims %d", each.ages, p.toRelay.Weight())
+		if p.run(t, 2, untouched); int(p.toRelay.Claim().Weight) < each.weight || int(p.toRelay.Claim().Weight) > 2*each.weight-2 {
+			t.Errorf("with rows waiting for %v, the only region claims %d", each.ages, int(p.toRelay.Claim().Weight))
 		}
 	}
 }

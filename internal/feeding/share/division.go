@@ -60,6 +60,9 @@ func (d Division) borrowerOf(owner string) string {
 	return ""
 }
 
+// needsBroker reports whether some relay that owns a part of the links is neither the lender nor the borrower of another; see broker.go.
+func (d Division) needsBroker() bool { return len(d.Parts) > 2 }
+
 // part returns a relay's part of the links, in a site that has so many senders.
 func (d Division) part(relay string, senders int) float64 {
 	if d.Parts == nil {

@@ -5,5 +5,5 @@ func (l *Loans) EndLeases() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.ownUntil, l.borrowedUntil = 0, 0
-	l.rented = grant{}
+	l.rented, l.brokered.rented = grant{}, grant{}
 }

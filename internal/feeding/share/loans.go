@@ -54,15 +54,19 @@ type Witness struct {
 	divisions map[string]Division
 	first     Division
 	voter     voter
+	// brokers has one for each of the divisions.
+	brokers map[string]*broker
 }
 
 // NewWitness returns a witness that does not vote yet. It goes by lenders until it is given a region's division.
 func NewWitness(lenders Lenders) *Witness {
-	return &Witness{divisions: map[string]Division{}, first: Division{Lenders: lenders}}
+	return &Witness{divisions: map[string]Division{}, first: Division{Lenders: lenders}, brokers: map[string]*broker{}}
 }
 
 // Hooks joins the witness to a node's connections.
-func (w *Witness) Hooks() replica.PeerHooks { return replica.PeerHooks{WriteHeader: w.writeHeader} }
+func (w *Witness) Hooks() replica.PeerHooks {
+	return replica.PeerHooks{WriteHeader: w.writeHeader, ReadHeader: w.readBrokerage}
+}
 
 // VoteUntil says that this origin node, and no other, is the witness from now until some time.
 func (w *Witness) VoteUntil(now, until time.Duration) {
@@ -75,8 +79,12 @@ func (w *Witness) VoteUntil(now, until time.Duration) {
 func (w *Witness) SetDivision(region string, division Division) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.brokers[region] == nil {
+		w.brokers[region] = newBroker()
+	}
 	if division.List != w.divisions[region].List {
 		w.voter.resign()
+		clear(w.brokers[region].releases)
 	}
 	w.divisions[region] = division
 }
@@ -97,6 +105,7 @@ func (w *Witness) writeHeader(peer *replica.Peer, turn mux.Turn, frame *wire.Fra
 	if own || borrowed {
 		frame.Backing = &wire.Backing{Ping: turn.Ping, Own: own, Borrowed: borrowed, List: division.List}
 	}
+	w.writeBrokerage(peer, turn, frame)
 }
 
 // Loans is a relay's part: it holds leases on its own share and on the one that it
@@ -119,8 +128,9 @@ type Loans struct {
 	// sublessor has what the relay grants to its borrower, and rented what its lender has granted to it.
 	sublessor sublessor
 	rented    grant
-	// earlierGrantsEnd is when all that the relay's last life granted has lapsed. It is zero until the first call of Share.
-	earlierGrantsEnd time.Duration
+	brokered  brokered
+	// earlierSubleasesEnd and earlierReleasesEnd are when all that the relay's last life granted has lapsed. They are zero until the first call of Share.
+	earlierSubleasesEnd, earlierReleasesEnd time.Duration
 }
 
 // NewLoans returns the loans of the named relay. It goes by lenders until it is given a division.
@@ -135,8 +145,9 @@ func (l *Loans) SetDivision(present, coming Division) {
 	defer l.mu.Unlock()
 	if present.List != l.present.List || present.Lenders[l.self] != l.present.Lenders[l.self] {
 		l.ownUntil, l.borrowedUntil = 0, 0
-		l.rented = grant{}
-		l.sublessor.spare, l.sublessor.grantable = nil, nil
+		l.rented, l.brokered.rented = grant{}, grant{}
+		l.sublessor.withdraw()
+		l.brokered.released.withdraw()
 		l.voter.resign()
 	}
 	l.present, l.coming = present, coming
@@ -186,13 +197,24 @@ func (l *Loans) Share(now time.Duration, senders int) budget.Share {
 			share.Subleased[site] -= min(part, lease)
 		}
 	}
-	if l.rented.until > soon {
-		share.Until = min(share.Until, l.rented.until)
-		for site, part := range l.rented.parts {
+	addRented := func(rented grant, most float64) {
+		if rented.until <= soon {
+			return
+		}
+		share.Until = min(share.Until, rented.until)
+		for site, part := range rented.parts {
 			if part > 0 { // and so not NaN
-				share.Subleased[site] += min(part, l.present.part(lender, senders))
+				share.Subleased[site] += min(part, most)
 			}
 		}
+	}
+	addRented(l.rented, l.present.part(lender, senders))
+	addRented(l.brokered.rented, 1)
+	if l.brokered.rented.until > now || len(l.brokered.released.granted) > 0 {
+		l.brokered.movedUntil = now + budget.Window
+	}
+	if now < l.brokered.movedUntil {
+		share.FormerHolders = brokeredHolders
 	}
 	if l.borrowedUntil > soon && l.voter.voteOn(lender).ForBorrower(now) {
 		share.Fraction += (1 - loan.Kept) * l.present.part(lender, senders)
@@ -201,18 +223,32 @@ func (l *Loans) Share(now time.Duration, senders int) budget.Share {
 	return share
 }
 
-// ownLease returns the fraction that backing for its own share gives the relay, and what it must leave of that to its borrower.
+// ownLease returns the fraction that backing for its own share gives the relay, and what it must leave of that to others.
 func (l *Loans) ownLease(now time.Duration, senders int) (lease float64, reserved linkParts) {
-	if l.earlierGrantsEnd == 0 {
-		l.earlierGrantsEnd = now + loan.Bond
+	if l.earlierSubleasesEnd == 0 {
+		l.earlierSubleasesEnd, l.earlierReleasesEnd = now+loan.Bond, now+releaseTerm
 	}
 	ownPart := l.present.part(l.self, senders)
 	lease = (1 - loan.Kept) * ownPart
-	if now < l.earlierGrantsEnd {
+	if now < l.earlierSubleasesEnd || now < l.earlierReleasesEnd && l.present.needsBroker() {
 		return lease * (1 - mostSubleased), nil
 	}
 	tenantPart := l.present.part(l.present.borrowerOf(l.self), senders)
-	return lease, l.sublessor.reserve(now, l.load, ownPart, tenantPart)
+	// Subleases and releases together stay within what a restarted relay assumes. The borrower comes first, once releases have lapsed.
+	most, due := mostGranted(ownPart), l.sublessor.due(now, l.load, ownPart, tenantPart)
+	spare, released := linkParts{}, l.brokered.released.parts()
+	for site, part := range due {
+		if part = min(part, most-released[site]); part > 0 {
+			spare[site] = part
+		}
+	}
+	l.sublessor.setSpare(now, spare)
+	reserved = l.sublessor.parts()
+	l.brokered.released.setSpare(now, l.brokered.toRelease(now, l.load, most, func(site string) float64 { return max(due[site], reserved[site]) }))
+	for site, part := range l.brokered.released.parts() {
+		reserved[site] += part
+	}
+	return lease, reserved
 }
 
 func (l *Loans) writeHeader(peer *replica.Peer, turn mux.Turn, frame *wire.Frame) {
@@ -220,6 +256,7 @@ func (l *Loans) writeHeader(peer *replica.Peer, turn mux.Turn, frame *wire.Frame
 	defer l.mu.Unlock()
 	l.writeBacking(peer, turn, frame)
 	l.writeSublease(peer, turn, frame)
+	l.writeBrokerage(peer, turn, frame)
 }
 
 // writeSublease tells the relay's lender of its load, and grants its borrower what it can spare.
@@ -246,8 +283,7 @@ func (l *Loans) readSublease(now time.Duration, peer *replica.Peer, frame *wire.
 	}
 	sublease := frame.Sublease
 	if sublease.GetPing() != 0 && sublease.List == l.present.List && l.present.Lenders[l.self] == peer.Remote.Name {
-		lasts := min(time.Duration(sublease.LastsUs)*time.Microsecond, loan.Term)
-		l.rented = grant{parts: sublease.Parts, until: peer.SentAt(sublease.Ping) + lasts}
+		l.rented = grant{parts: sublease.Parts, until: endOf(sublease, peer, loan.Term)}
 	}
 }
 
@@ -275,6 +311,7 @@ func (l *Loans) readHeader(now time.Duration, peer *replica.Peer, frame *wire.Fr
 		l.informedAt = max(l.informedAt, peer.SentAt(frame.Echo))
 	}
 	l.readSublease(now, peer, frame)
+	l.readBrokerage(now, peer, frame)
 	backing := frame.Backing
 	if backing.GetPing() == 0 || backing.List != l.present.List {
 		return

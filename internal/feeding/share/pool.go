@@ -1,6 +1,7 @@
 package share
 
 import (
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -9,11 +10,13 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
 	"github.com/larkfeed/freshet/internal/feeding/mux"
+	"github.com/larkfeed/freshet/internal/feeding/precedence"
 )
 
-// An origin node's share of the links follows the groups that it leads. That suits rows, which hash evenly.
+// An origin node's share of the links follows the partitions of the groups that it leads. That suits rows, which hash evenly.
 // But a dense layer is in one group, and on a third of a link it may miss the bound while the rest of the link is idle.
 // So a node whose layers would be late borrows from the nodes whose receivers are fresh.
+// A node whose receivers are catching up lends its egress too, as far as package precedence asks that for other regions.
 //
 // Invariant: the nodes' fractions of a link add up to no more than their Raft leases do.
 //
@@ -57,6 +60,9 @@ type Request struct {
 	Borrower uint64
 	// Links names the sites at their far ends, or is [budget.Egress].
 	Links []string
+	// Needs has the bytes a second that the asker's serving receivers need, by site. Own is its own fraction of each budget.
+	Needs map[string]float64
+	Own   float64
 }
 
 // Grant answers a Request, and replaces the lender's last one.
@@ -95,6 +101,10 @@ type pooledLink struct {
 	keptAt time.Duration
 	// slowedUntil is when the node has its whole rate again after lending.
 	slowedUntil time.Duration
+	// latest is the last observation. need is the greatest of late, which was seen at needAt: a layer's rises and falls as it crosses.
+	latest Link
+	need   float64
+	needAt time.Duration
 }
 
 // borrower is a node that has lately asked this one.
@@ -135,6 +145,7 @@ func (p *Pool) Observe(now time.Duration, links map[string]Link) {
 		if p.links[site] == nil {
 			p.links[site] = &pooledLink{}
 		}
+		p.links[site].observe(now, link)
 		p.links[site].keep(now, int(min(keptSteps, link.Age/max(p.target/2/keptSteps, 1))))
 	}
 	// Layers need both their link and the egress, whichever of the two is short.
@@ -146,6 +157,13 @@ func (p *Pool) Observe(now time.Duration, links map[string]Link) {
 		if late && link.LayerBytes > 0 {
 			p.links[site].wantedUntil = now + BorrowFor
 		}
+	}
+}
+
+func (l *pooledLink) observe(now time.Duration, link Link) {
+	l.latest = link
+	if link.Need >= l.need || now-l.needAt >= budget.Window {
+		l.need, l.needAt = link.Need, now
 	}
 }
 
@@ -165,10 +183,13 @@ func (p *Pool) ownRate(link Link) float64 { return p.own.Fraction * link.Budget 
 func (p *Pool) Request(now time.Duration) Request {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	request := Request{Borrower: p.self}
+	request := Request{Borrower: p.self, Needs: map[string]float64{}, Own: p.own.Fraction}
 	for site, link := range p.links {
 		if now < link.wantedUntil {
 			request.Links = append(request.Links, site)
+		}
+		if site != budget.Egress && link.need > 0 {
+			request.Needs[site] = min(link.need, link.latest.Budget/8)
 		}
 	}
 	return request
@@ -188,12 +209,9 @@ func (p *Pool) Lend(now time.Duration, request Request) Grant {
 		return Grant{}
 	}
 
-	parts, lent, held := linkParts{}, p.lent(), asker.held()
+	parts := linkParts{}
 	for _, site := range request.Links {
-		spare := p.spare(now, site)
-		lentToOthers := lent[site] - held[site]
-		part := roundDown(min(spare/float64(p.askersFor(site)), spare-lentToOthers))
-		if part > 0 {
+		if part := partFor(asker, maps.Values(p.borrowers), site, p.spare(now, site, request)); part > 0 {
 			parts[site] = part
 			p.links[site].slowedUntil = p.own.Until + budget.Window
 		}
@@ -204,21 +222,49 @@ func (p *Pool) Lend(now time.Duration, request Request) Grant {
 	return Grant{Lender: p.self, Parts: parts, Lasts: lasts, FormerHolders: p.formerLeaders() + 1}
 }
 
-func (p *Pool) spare(now time.Duration, site string) float64 {
+func (p *Pool) spare(now time.Duration, site string, request Request) float64 {
 	link := p.links[site]
 	if link == nil || now < link.wantedUntil {
 		return 0
 	}
-	return p.own.Fraction * float64(keptSteps-link.kept) / keptSteps
+	return p.own.Fraction * float64(keptSteps-max(link.kept, p.keptToCatchUp(site, request))) / keptSteps
 }
 
-func (p *Pool) askersFor(site string) (askers int) {
-	for _, b := range p.borrowers {
+// keptToCatchUp returns how many steps of a budget the node's catching up keeps from a borrower.
+//
+// It keeps all of a link, which is its equal part of that region's. Of the egress it keeps what the borrower's needs
+// in other regions leave, and one step as its floor.
+func (p *Pool) keptToCatchUp(site string, request Request) int {
+	link := p.links[site].latest
+	if !link.CatchingUp {
+		return 0
+	}
+	need := 0.0
+	for other, needed := range request.Needs {
+		if site == budget.Egress && p.links[other] != nil && !p.links[other].latest.CatchingUp {
+			need += needed
+		}
+	}
+	// What is left of the whole budget is spread over the shares of all nodes but the borrower.
+	left := precedence.Left(link.Budget/8, need, 0)
+	if left >= 1-request.Own {
+		return keptSteps
+	}
+	return max(int(keptSteps*left/(1-request.Own)), 1)
+}
+
+// partFor returns an asker's equal part of what can be spared of a link, as far as the other borrowers do not hold that still.
+func partFor(asker *borrower, all iter.Seq[*borrower], site string, spare float64) float64 {
+	askers, free := 0, spare
+	for b := range all {
 		if slices.Contains(b.links, site) {
 			askers++
 		}
+		if b != asker {
+			free -= greatest(b.grants...)[site]
+		}
 	}
-	return askers
+	return roundDown(min(spare/float64(askers), free))
 }
 
 // Borrow takes a lender's answer to a request that was made at some time. The next SetOwn puts it in force.
@@ -242,7 +288,7 @@ func (p *Pool) SlowedByLending(now time.Duration, site string) bool {
 
 func (p *Pool) forgetLapsed(now time.Duration) {
 	for id, b := range p.borrowers {
-		b.grants = slices.DeleteFunc(b.grants, func(g grant) bool { return g.until <= now })
+		b.grants = unlapsed(b.grants, now)
 		if len(b.grants) == 0 && now-b.askedAt > 2*RetryEvery {
 			delete(p.borrowers, id)
 		}
@@ -251,21 +297,10 @@ func (p *Pool) forgetLapsed(now time.Duration) {
 	maps.DeleteFunc(p.borrowed, func(_ uint64, b borrowing) bool { return b.until <= now+AskEvery })
 }
 
-// held returns the most that the borrower may be spending.
-func (b *borrower) held() linkParts {
-	most := linkParts{}
-	for _, g := range b.grants {
-		for site, part := range g.parts {
-			most[site] = max(most[site], part)
-		}
-	}
-	return most
-}
-
 func (p *Pool) lent() linkParts {
 	sum := linkParts{}
 	for _, b := range p.borrowers {
-		for site, part := range b.held() {
+		for site, part := range greatest(b.grants...) {
 			sum[site] += part
 		}
 	}

@@ -1,11 +1,11 @@
 package share
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/loan"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 )
 
@@ -46,25 +46,84 @@ type Load struct {
 	LateLayers, Busy []string
 }
 
-// sublessor is the owner's side.
-type sublessor struct {
-	// tenantLoad is what the borrower last said of its load, at heardAt.
-	tenantLoad Load
-	heardAt    time.Duration
+// onWire returns a grant as the answer to a ping that arrived at some time, or nil if it grants nothing.
+func (g grant) onWire(ping uint64, arrived time.Duration, list uint64) *wire.Sublease {
+	if len(g.parts) == 0 || g.until <= arrived {
+		return nil
+	}
+	lasts := float64((g.until - arrived).Microseconds()) * clockMargin
+	return &wire.Sublease{Ping: ping, LastsUs: uint64(lasts), List: list, Parts: g.parts}
+}
 
-	// spare is what the latest call of reserve found to spare, and grantable is what the call before did.
+// endOf returns when a peer's grant, which cannot last longer than some time, ends on this node's clock.
+func endOf(granted *wire.Sublease, peer *replica.Peer, longest time.Duration) time.Duration {
+	return peer.SentAt(granted.Ping) + time.Duration(min(granted.LastsUs, uint64(longest.Microseconds())))*time.Microsecond
+}
+
+func unlapsed(grants []grant, now time.Duration) []grant {
+	return slices.DeleteFunc(grants, func(g grant) bool { return g.until <= now })
+}
+
+// greatest returns the most that the holder of some grants may be spending. It holds one at a time, so they do not add up.
+func greatest(grants ...grant) linkParts {
+	most := linkParts{}
+	for _, g := range grants {
+		for site, part := range g.parts {
+			most[site] = max(most[site], part)
+		}
+	}
+	return most
+}
+
+// mostGranted returns how much of each link an owner with some part of them may grant, to all others together.
+func mostGranted(ownPart float64) float64 { return mostSubleased * (1 - loan.Kept) * ownPart }
+
+// reservation is the parts of its share that an owner sets aside for one other node.
+type reservation struct {
+	// spare is what the latest call of setSpare was given, and grantable is what the call before was.
 	// Only the second may be granted: the share that leaves out the first may not have reached the limiter yet.
 	spare, grantable linkParts
 	granted          []grant
 }
 
-// reserve returns the parts of its lease that the owner must not spend. It is given the
+func (r *reservation) setSpare(now time.Duration, spare linkParts) {
+	r.grantable, r.spare = r.spare, spare
+	r.granted = unlapsed(r.granted, now)
+}
+
+// parts returns what the owner must not spend.
+func (r *reservation) parts() linkParts {
+	return greatest(append(slices.Clip(r.granted), grant{parts: r.spare}, grant{parts: r.grantable})...)
+}
+
+// grant answers a ping, which arrived at some time, with a grant that ends at another.
+func (r *reservation) grant(ping uint64, arrived, until time.Duration, list uint64) *wire.Sublease {
+	g := grant{parts: r.grantable, until: until}
+	sublease := g.onWire(ping, arrived, list)
+	if sublease != nil {
+		r.granted = append(r.granted, g)
+	}
+	return sublease
+}
+
+// withdraw grants nothing more until the next calls of setSpare.
+func (r *reservation) withdraw() { r.spare, r.grantable = nil, nil }
+
+// sublessor is the owner's side.
+type sublessor struct {
+	// tenantLoad is what the borrower last said of its load, at heardAt.
+	tenantLoad Load
+	heardAt    time.Duration
+	reservation
+}
+
+// due returns the parts of its lease that the owner should leave to its borrower. It is given the
 // owner's load, and its own and its borrower's parts of the links.
-func (s *sublessor) reserve(now time.Duration, load Load, ownPart, tenantPart float64) linkParts {
+func (s *sublessor) due(now time.Duration, load Load, ownPart, tenantPart float64) linkParts {
 	if now > s.heardAt+loan.Term {
 		s.tenantLoad = Load{}
 	}
-	s.grantable, s.spare = s.spare, linkParts{}
+	due := linkParts{}
 	for site, theirs := range s.tenantLoad.Partitions {
 		if theirs == 0 {
 			continue
@@ -75,25 +134,8 @@ func (s *sublessor) reserve(now time.Duration, load Load, ownPart, tenantPart fl
 		}
 		needed := (ownPart + tenantPart) * ours / (ours + float64(theirs))
 		if needed < ownPart {
-			s.spare[site] = min(ownPart-needed, mostSubleased*(1-loan.Kept)*ownPart)
+			due[site] = min(ownPart-needed, mostGranted(ownPart))
 		}
 	}
-	s.granted = slices.DeleteFunc(s.granted, func(g grant) bool { return g.until <= now })
-	reserved := maps.Clone(s.spare)
-	for _, g := range append(slices.Clip(s.granted), grant{parts: s.grantable}) {
-		for site, part := range g.parts { // the tenant holds one grant at a time, so they do not add up
-			reserved[site] = max(reserved[site], part)
-		}
-	}
-	return reserved
-}
-
-// grant answers a ping of the tenant's, which arrived at some time, out of a lease that ends at another.
-func (s *sublessor) grant(ping uint64, arrived, leaseEnd time.Duration, list uint64) *wire.Sublease {
-	if len(s.grantable) == 0 || leaseEnd <= arrived {
-		return nil
-	}
-	s.granted = append(s.granted, grant{parts: s.grantable, until: leaseEnd})
-	lasts := float64((leaseEnd - arrived).Microseconds()) * clockMargin
-	return &wire.Sublease{Ping: ping, LastsUs: uint64(lasts), List: list, Parts: s.grantable}
+	return due
 }

@@ -138,6 +138,8 @@ type Frame struct {
 	Forwarding *Forwarding `protobuf:"bytes,140,opt,name=forwarding,proto3" json:"forwarding,omitempty"`
 	// Set with a ping, to the relay that may borrow the sender's share. Replaces the last one.
 	Sublease *Sublease `protobuf:"bytes,141,opt,name=sublease,proto3" json:"sublease,omitempty"`
+	// Between a relay and an origin node.
+	Brokerage *Brokerage `protobuf:"bytes,142,opt,name=brokerage,proto3" json:"brokerage,omitempty"`
 	// From a relay to an origin node: how far its copies have got. Replaces the last ones.
 	// The other way: the groups and terms of which the relay should quarantine its rows.
 	// To a relay from any sender: newer seals.
@@ -330,6 +332,13 @@ func (x *Frame) GetForwarding() *Forwarding {
 func (x *Frame) GetSublease() *Sublease {
 	if x != nil {
 		return x.Sublease
+	}
+	return nil
+}
+
+func (x *Frame) GetBrokerage() *Brokerage {
+	if x != nil {
+		return x.Brokerage
 	}
 	return nil
 }
@@ -811,6 +820,61 @@ func (x *Sublease) GetParts() map[string]float64 {
 	return nil
 }
 
+// Brokerage moves parts of links between the relays of different shards; see share/broker.go.
+type Brokerage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sites to which dense layers would be late: from a relay its own, and from the witness those of the region's other relays.
+	Wanted []string `protobuf:"bytes,1,rep,name=wanted,proto3" json:"wanted,omitempty"`
+	// From a relay, what it releases. From the witness, what it rents out.
+	Sublease      *Sublease `protobuf:"bytes,2,opt,name=sublease,proto3" json:"sublease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Brokerage) Reset() {
+	*x = Brokerage{}
+	mi := &file_wire_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Brokerage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Brokerage) ProtoMessage() {}
+
+func (x *Brokerage) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Brokerage.ProtoReflect.Descriptor instead.
+func (*Brokerage) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Brokerage) GetWanted() []string {
+	if x != nil {
+		return x.Wanted
+	}
+	return nil
+}
+
+func (x *Brokerage) GetSublease() *Sublease {
+	if x != nil {
+		return x.Sublease
+	}
+	return nil
+}
+
 // Health is a health.Report, which explains its fields.
 type Health struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -833,7 +897,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +909,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +922,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{7}
+	return file_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Health) GetSiblings() []string {
@@ -966,7 +1030,7 @@ type Complaint struct {
 
 func (x *Complaint) Reset() {
 	*x = Complaint{}
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1042,7 @@ func (x *Complaint) String() string {
 func (*Complaint) ProtoMessage() {}
 
 func (x *Complaint) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1055,7 @@ func (x *Complaint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
 func (*Complaint) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{8}
+	return file_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Complaint) GetRelay() string {
@@ -1051,7 +1115,7 @@ type Backing struct {
 
 func (x *Backing) Reset() {
 	*x = Backing{}
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1127,7 @@ func (x *Backing) String() string {
 func (*Backing) ProtoMessage() {}
 
 func (x *Backing) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1140,7 @@ func (x *Backing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backing.ProtoReflect.Descriptor instead.
 func (*Backing) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{9}
+	return file_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Backing) GetPing() uint64 {
@@ -1129,7 +1193,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1205,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1218,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{10}
+	return file_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Offer) GetFeeds() []byte {
@@ -1252,7 +1316,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1328,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1341,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{11}
+	return file_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Message) GetPartition() uint32 {
@@ -1724,7 +1788,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1800,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1813,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{12}
+	return file_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Position) GetIds() []uint64 {
@@ -1837,7 +1901,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1913,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1926,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{13}
+	return file_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Subscribe) GetFrontier() uint64 {
@@ -2001,7 +2065,7 @@ type WantBases struct {
 
 func (x *WantBases) Reset() {
 	*x = WantBases{}
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2077,7 @@ func (x *WantBases) String() string {
 func (*WantBases) ProtoMessage() {}
 
 func (x *WantBases) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2090,7 @@ func (x *WantBases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WantBases.ProtoReflect.Descriptor instead.
 func (*WantBases) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{14}
+	return file_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WantBases) GetRegion() string {
@@ -2047,7 +2111,7 @@ type Bases struct {
 
 func (x *Bases) Reset() {
 	*x = Bases{}
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2123,7 @@ func (x *Bases) String() string {
 func (*Bases) ProtoMessage() {}
 
 func (x *Bases) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2136,7 @@ func (x *Bases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bases.ProtoReflect.Descriptor instead.
 func (*Bases) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{15}
+	return file_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Bases) GetRegion() string {
@@ -2103,7 +2167,7 @@ type Base struct {
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2179,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2192,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{16}
+	return file_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Base) GetTable() uint64 {
@@ -2180,7 +2244,7 @@ type Fill struct {
 
 func (x *Fill) Reset() {
 	*x = Fill{}
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2256,7 @@ func (x *Fill) String() string {
 func (*Fill) ProtoMessage() {}
 
 func (x *Fill) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2269,7 @@ func (x *Fill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fill.ProtoReflect.Descriptor instead.
 func (*Fill) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{17}
+	return file_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Fill) GetAbove() uint64 {
@@ -2237,7 +2301,7 @@ type Unsubscribe struct {
 
 func (x *Unsubscribe) Reset() {
 	*x = Unsubscribe{}
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2313,7 @@ func (x *Unsubscribe) String() string {
 func (*Unsubscribe) ProtoMessage() {}
 
 func (x *Unsubscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2326,7 @@ func (x *Unsubscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsubscribe.ProtoReflect.Descriptor instead.
 func (*Unsubscribe) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{18}
+	return file_wire_proto_rawDescGZIP(), []int{19}
 }
 
 // Hurry says that a host refuses lookups until it has all that has changed so far.
@@ -2274,7 +2338,7 @@ type Hurry struct {
 
 func (x *Hurry) Reset() {
 	*x = Hurry{}
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2350,7 @@ func (x *Hurry) String() string {
 func (*Hurry) ProtoMessage() {}
 
 func (x *Hurry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2363,7 @@ func (x *Hurry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hurry.ProtoReflect.Descriptor instead.
 func (*Hurry) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{19}
+	return file_wire_proto_rawDescGZIP(), []int{20}
 }
 
 type Start struct {
@@ -2326,7 +2390,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2402,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2415,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{20}
+	return file_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Start) GetFrontier() uint64 {
@@ -2430,7 +2494,7 @@ type TableSize struct {
 
 func (x *TableSize) Reset() {
 	*x = TableSize{}
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2442,7 +2506,7 @@ func (x *TableSize) String() string {
 func (*TableSize) ProtoMessage() {}
 
 func (x *TableSize) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2455,7 +2519,7 @@ func (x *TableSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSize.ProtoReflect.Descriptor instead.
 func (*TableSize) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{21}
+	return file_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TableSize) GetTable() uint64 {
@@ -2497,7 +2561,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2573,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2586,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{22}
+	return file_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Check) GetTable() uint64 {
@@ -2578,7 +2642,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2654,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2667,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{23}
+	return file_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Checked) GetMatches() []byte {
@@ -2624,7 +2688,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2700,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2713,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{24}
+	return file_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Drop) GetTable() uint64 {
@@ -2674,7 +2738,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_wire_proto_msgTypes[25]
+	mi := &file_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2750,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[25]
+	mi := &file_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2763,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{25}
+	return file_wire_proto_rawDescGZIP(), []int{26}
 }
 
 // Digests says what the sender believes the receiver to hold, in some key ranges.
@@ -2719,7 +2783,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_wire_proto_msgTypes[26]
+	mi := &file_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +2795,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[26]
+	mi := &file_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +2808,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{26}
+	return file_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Digests) GetTable() uint64 {
@@ -2805,7 +2869,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_wire_proto_msgTypes[27]
+	mi := &file_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +2881,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[27]
+	mi := &file_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +2894,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{27}
+	return file_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Survey) GetTable() uint64 {
@@ -2883,7 +2947,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_wire_proto_msgTypes[28]
+	mi := &file_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +2959,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[28]
+	mi := &file_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +2972,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{28}
+	return file_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Scope) GetAbove() uint64 {
@@ -2956,7 +3020,7 @@ type Differences struct {
 
 func (x *Differences) Reset() {
 	*x = Differences{}
-	mi := &file_wire_proto_msgTypes[29]
+	mi := &file_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3032,7 @@ func (x *Differences) String() string {
 func (*Differences) ProtoMessage() {}
 
 func (x *Differences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[29]
+	mi := &file_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3045,7 @@ func (x *Differences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Differences.ProtoReflect.Descriptor instead.
 func (*Differences) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{29}
+	return file_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Differences) GetTable() uint64 {
@@ -3057,7 +3121,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_wire_proto_msgTypes[30]
+	mi := &file_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3133,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[30]
+	mi := &file_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3146,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{30}
+	return file_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Repair) GetSenderFrontier() uint64 {
@@ -3117,7 +3181,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_wire_proto_msgTypes[31]
+	mi := &file_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3193,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[31]
+	mi := &file_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3206,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{31}
+	return file_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Rows) GetTable() uint64 {
@@ -3231,7 +3295,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_wire_proto_msgTypes[32]
+	mi := &file_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3307,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[32]
+	mi := &file_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3320,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{32}
+	return file_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Forwarded) GetRows() *Rows {
@@ -3329,7 +3393,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_wire_proto_msgTypes[33]
+	mi := &file_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3405,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[33]
+	mi := &file_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3418,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{33}
+	return file_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Receipt) GetRun() uint64 {
@@ -3396,7 +3460,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_wire_proto_msgTypes[34]
+	mi := &file_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3408,7 +3472,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[34]
+	mi := &file_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3485,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{34}
+	return file_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Piece) GetTable() uint64 {
@@ -3494,7 +3558,7 @@ type Gone struct {
 
 func (x *Gone) Reset() {
 	*x = Gone{}
-	mi := &file_wire_proto_msgTypes[35]
+	mi := &file_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3506,7 +3570,7 @@ func (x *Gone) String() string {
 func (*Gone) ProtoMessage() {}
 
 func (x *Gone) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[35]
+	mi := &file_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3519,7 +3583,7 @@ func (x *Gone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gone.ProtoReflect.Descriptor instead.
 func (*Gone) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{35}
+	return file_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Gone) GetTable() uint64 {
@@ -3584,7 +3648,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_wire_proto_msgTypes[36]
+	mi := &file_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3660,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[36]
+	mi := &file_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3673,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{36}
+	return file_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Progress) GetFrom() uint64 {
@@ -3712,7 +3776,7 @@ type Audited struct {
 
 func (x *Audited) Reset() {
 	*x = Audited{}
-	mi := &file_wire_proto_msgTypes[37]
+	mi := &file_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3724,7 +3788,7 @@ func (x *Audited) String() string {
 func (*Audited) ProtoMessage() {}
 
 func (x *Audited) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[37]
+	mi := &file_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3737,7 +3801,7 @@ func (x *Audited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audited.ProtoReflect.Descriptor instead.
 func (*Audited) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{37}
+	return file_wire_proto_rawDescGZIP(), []int{38}
 }
 
 // Verify asks the sender to compare every value now, and to replace those that differ.
@@ -3749,7 +3813,7 @@ type Verify struct {
 
 func (x *Verify) Reset() {
 	*x = Verify{}
-	mi := &file_wire_proto_msgTypes[38]
+	mi := &file_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3761,7 +3825,7 @@ func (x *Verify) String() string {
 func (*Verify) ProtoMessage() {}
 
 func (x *Verify) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[38]
+	mi := &file_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3774,7 +3838,7 @@ func (x *Verify) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verify.ProtoReflect.Descriptor instead.
 func (*Verify) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{38}
+	return file_wire_proto_rawDescGZIP(), []int{39}
 }
 
 // Verified follows the last of those replacements.
@@ -3790,7 +3854,7 @@ type Verified struct {
 
 func (x *Verified) Reset() {
 	*x = Verified{}
-	mi := &file_wire_proto_msgTypes[39]
+	mi := &file_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3802,7 +3866,7 @@ func (x *Verified) String() string {
 func (*Verified) ProtoMessage() {}
 
 func (x *Verified) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[39]
+	mi := &file_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3815,7 +3879,7 @@ func (x *Verified) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verified.ProtoReflect.Descriptor instead.
 func (*Verified) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{39}
+	return file_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Verified) GetComplete() bool {
@@ -3848,7 +3912,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_wire_proto_msgTypes[40]
+	mi := &file_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3860,7 +3924,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[40]
+	mi := &file_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3873,7 +3937,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{40}
+	return file_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Reads) GetTable() uint64 {
@@ -3922,7 +3986,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_wire_proto_msgTypes[41]
+	mi := &file_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3934,7 +3998,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[41]
+	mi := &file_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3947,7 +4011,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{41}
+	return file_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Question) GetTable() uint64 {
@@ -3977,7 +4041,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_proto_msgTypes[42]
+	mi := &file_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3989,7 +4053,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[42]
+	mi := &file_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4002,7 +4066,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{42}
+	return file_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Answer) GetVersion() uint64 {
@@ -4045,7 +4109,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_wire_proto_msgTypes[43]
+	mi := &file_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4057,7 +4121,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[43]
+	mi := &file_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4070,7 +4134,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{43}
+	return file_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Wait) GetRegion() string {
@@ -4099,7 +4163,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_wire_proto_msgTypes[44]
+	mi := &file_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4111,7 +4175,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[44]
+	mi := &file_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4124,7 +4188,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{44}
+	return file_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Note) GetAuthor() uint64 {
@@ -4157,7 +4221,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_wire_proto_msgTypes[45]
+	mi := &file_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4169,7 +4233,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[45]
+	mi := &file_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4182,7 +4246,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{45}
+	return file_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Delivery) GetRegion() string {
@@ -4234,7 +4298,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_wire_proto_msgTypes[46]
+	mi := &file_wire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4246,7 +4310,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[46]
+	mi := &file_wire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4259,7 +4323,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{46}
+	return file_wire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Backlog) GetRegion() string {
@@ -4288,7 +4352,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\ffreshet.wire\"\x91\b\n" +
+	"wire.proto\x12\ffreshet.wire\"\xc9\b\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x04R\x04ping\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x04R\x04echo\x12 \n" +
@@ -4314,7 +4378,8 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"forwarding\x18\x8c\x01 \x01(\v2\x18.freshet.wire.ForwardingR\n" +
 	"forwarding\x123\n" +
-	"\bsublease\x18\x8d\x01 \x01(\v2\x16.freshet.wire.SubleaseR\bsublease\x12-\n" +
+	"\bsublease\x18\x8d\x01 \x01(\v2\x16.freshet.wire.SubleaseR\bsublease\x126\n" +
+	"\tbrokerage\x18\x8e\x01 \x01(\v2\x17.freshet.wire.BrokerageR\tbrokerage\x12-\n" +
 	"\x06claims\x18\xa0\x01 \x01(\v2\x14.freshet.wire.ClaimsR\x06claims\x12'\n" +
 	"\x0fasks_for_claims\x18\xa1\x01 \x01(\bR\rasksForClaims\x12-\n" +
 	"\x12answers_for_claims\x18\xa2\x01 \x01(\bR\x10answersForClaims\x12\x13\n" +
@@ -4374,7 +4439,10 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"PartsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x83\x03\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"W\n" +
+	"\tBrokerage\x12\x16\n" +
+	"\x06wanted\x18\x01 \x03(\tR\x06wanted\x122\n" +
+	"\bsublease\x18\x02 \x01(\v2\x16.freshet.wire.SubleaseR\bsublease\"\x83\x03\n" +
 	"\x06Health\x12\x1a\n" +
 	"\bsiblings\x18\x01 \x03(\tR\bsiblings\x127\n" +
 	"\n" +
@@ -4663,7 +4731,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_wire_proto_goTypes = []any{
 	(Claim_Kind)(0),       // 0: freshet.wire.Claim.Kind
 	(*Frame)(nil),         // 1: freshet.wire.Frame
@@ -4673,114 +4741,117 @@ var file_wire_proto_goTypes = []any{
 	(*SignedCatalog)(nil), // 5: freshet.wire.SignedCatalog
 	(*Forwarding)(nil),    // 6: freshet.wire.Forwarding
 	(*Sublease)(nil),      // 7: freshet.wire.Sublease
-	(*Health)(nil),        // 8: freshet.wire.Health
-	(*Complaint)(nil),     // 9: freshet.wire.Complaint
-	(*Backing)(nil),       // 10: freshet.wire.Backing
-	(*Offer)(nil),         // 11: freshet.wire.Offer
-	(*Message)(nil),       // 12: freshet.wire.Message
-	(*Position)(nil),      // 13: freshet.wire.Position
-	(*Subscribe)(nil),     // 14: freshet.wire.Subscribe
-	(*WantBases)(nil),     // 15: freshet.wire.WantBases
-	(*Bases)(nil),         // 16: freshet.wire.Bases
-	(*Base)(nil),          // 17: freshet.wire.Base
-	(*Fill)(nil),          // 18: freshet.wire.Fill
-	(*Unsubscribe)(nil),   // 19: freshet.wire.Unsubscribe
-	(*Hurry)(nil),         // 20: freshet.wire.Hurry
-	(*Start)(nil),         // 21: freshet.wire.Start
-	(*TableSize)(nil),     // 22: freshet.wire.TableSize
-	(*Check)(nil),         // 23: freshet.wire.Check
-	(*Checked)(nil),       // 24: freshet.wire.Checked
-	(*Drop)(nil),          // 25: freshet.wire.Drop
-	(*End)(nil),           // 26: freshet.wire.End
-	(*Digests)(nil),       // 27: freshet.wire.Digests
-	(*Survey)(nil),        // 28: freshet.wire.Survey
-	(*Scope)(nil),         // 29: freshet.wire.Scope
-	(*Differences)(nil),   // 30: freshet.wire.Differences
-	(*Repair)(nil),        // 31: freshet.wire.Repair
-	(*Rows)(nil),          // 32: freshet.wire.Rows
-	(*Forwarded)(nil),     // 33: freshet.wire.Forwarded
-	(*Receipt)(nil),       // 34: freshet.wire.Receipt
-	(*Piece)(nil),         // 35: freshet.wire.Piece
-	(*Gone)(nil),          // 36: freshet.wire.Gone
-	(*Progress)(nil),      // 37: freshet.wire.Progress
-	(*Audited)(nil),       // 38: freshet.wire.Audited
-	(*Verify)(nil),        // 39: freshet.wire.Verify
-	(*Verified)(nil),      // 40: freshet.wire.Verified
-	(*Reads)(nil),         // 41: freshet.wire.Reads
-	(*Question)(nil),      // 42: freshet.wire.Question
-	(*Answer)(nil),        // 43: freshet.wire.Answer
-	(*Wait)(nil),          // 44: freshet.wire.Wait
-	(*Note)(nil),          // 45: freshet.wire.Note
-	(*Delivery)(nil),      // 46: freshet.wire.Delivery
-	(*Backlog)(nil),       // 47: freshet.wire.Backlog
-	nil,                   // 48: freshet.wire.Forwarding.PartitionsEntry
-	nil,                   // 49: freshet.wire.Sublease.PartsEntry
+	(*Brokerage)(nil),     // 8: freshet.wire.Brokerage
+	(*Health)(nil),        // 9: freshet.wire.Health
+	(*Complaint)(nil),     // 10: freshet.wire.Complaint
+	(*Backing)(nil),       // 11: freshet.wire.Backing
+	(*Offer)(nil),         // 12: freshet.wire.Offer
+	(*Message)(nil),       // 13: freshet.wire.Message
+	(*Position)(nil),      // 14: freshet.wire.Position
+	(*Subscribe)(nil),     // 15: freshet.wire.Subscribe
+	(*WantBases)(nil),     // 16: freshet.wire.WantBases
+	(*Bases)(nil),         // 17: freshet.wire.Bases
+	(*Base)(nil),          // 18: freshet.wire.Base
+	(*Fill)(nil),          // 19: freshet.wire.Fill
+	(*Unsubscribe)(nil),   // 20: freshet.wire.Unsubscribe
+	(*Hurry)(nil),         // 21: freshet.wire.Hurry
+	(*Start)(nil),         // 22: freshet.wire.Start
+	(*TableSize)(nil),     // 23: freshet.wire.TableSize
+	(*Check)(nil),         // 24: freshet.wire.Check
+	(*Checked)(nil),       // 25: freshet.wire.Checked
+	(*Drop)(nil),          // 26: freshet.wire.Drop
+	(*End)(nil),           // 27: freshet.wire.End
+	(*Digests)(nil),       // 28: freshet.wire.Digests
+	(*Survey)(nil),        // 29: freshet.wire.Survey
+	(*Scope)(nil),         // 30: freshet.wire.Scope
+	(*Differences)(nil),   // 31: freshet.wire.Differences
+	(*Repair)(nil),        // 32: freshet.wire.Repair
+	(*Rows)(nil),          // 33: freshet.wire.Rows
+	(*Forwarded)(nil),     // 34: freshet.wire.Forwarded
+	(*Receipt)(nil),       // 35: freshet.wire.Receipt
+	(*Piece)(nil),         // 36: freshet.wire.Piece
+	(*Gone)(nil),          // 37: freshet.wire.Gone
+	(*Progress)(nil),      // 38: freshet.wire.Progress
+	(*Audited)(nil),       // 39: freshet.wire.Audited
+	(*Verify)(nil),        // 40: freshet.wire.Verify
+	(*Verified)(nil),      // 41: freshet.wire.Verified
+	(*Reads)(nil),         // 42: freshet.wire.Reads
+	(*Question)(nil),      // 43: freshet.wire.Question
+	(*Answer)(nil),        // 44: freshet.wire.Answer
+	(*Wait)(nil),          // 45: freshet.wire.Wait
+	(*Note)(nil),          // 46: freshet.wire.Note
+	(*Delivery)(nil),      // 47: freshet.wire.Delivery
+	(*Backlog)(nil),       // 48: freshet.wire.Backlog
+	nil,                   // 49: freshet.wire.Forwarding.PartitionsEntry
+	nil,                   // 50: freshet.wire.Sublease.PartsEntry
 }
 var file_wire_proto_depIdxs = []int32{
-	11, // 0: freshet.wire.Frame.offer:type_name -> freshet.wire.Offer
-	12, // 1: freshet.wire.Frame.messages:type_name -> freshet.wire.Message
-	10, // 2: freshet.wire.Frame.backing:type_name -> freshet.wire.Backing
+	12, // 0: freshet.wire.Frame.offer:type_name -> freshet.wire.Offer
+	13, // 1: freshet.wire.Frame.messages:type_name -> freshet.wire.Message
+	11, // 2: freshet.wire.Frame.backing:type_name -> freshet.wire.Backing
 	5,  // 3: freshet.wire.Frame.returned_catalog:type_name -> freshet.wire.SignedCatalog
-	8,  // 4: freshet.wire.Frame.health:type_name -> freshet.wire.Health
+	9,  // 4: freshet.wire.Frame.health:type_name -> freshet.wire.Health
 	6,  // 5: freshet.wire.Frame.forwarding:type_name -> freshet.wire.Forwarding
 	7,  // 6: freshet.wire.Frame.sublease:type_name -> freshet.wire.Sublease
-	4,  // 7: freshet.wire.Frame.claims:type_name -> freshet.wire.Claims
-	2,  // 8: freshet.wire.Frame.clocks:type_name -> freshet.wire.Clocks
-	0,  // 9: freshet.wire.Claim.kind:type_name -> freshet.wire.Claim.Kind
-	3,  // 10: freshet.wire.Claims.claims:type_name -> freshet.wire.Claim
-	3,  // 11: freshet.wire.Claims.seals:type_name -> freshet.wire.Claim
-	48, // 12: freshet.wire.Forwarding.partitions:type_name -> freshet.wire.Forwarding.PartitionsEntry
-	49, // 13: freshet.wire.Sublease.parts:type_name -> freshet.wire.Sublease.PartsEntry
-	9,  // 14: freshet.wire.Health.complaints:type_name -> freshet.wire.Complaint
-	11, // 15: freshet.wire.Offer.others:type_name -> freshet.wire.Offer
-	13, // 16: freshet.wire.Message.position:type_name -> freshet.wire.Position
-	14, // 17: freshet.wire.Message.subscribe:type_name -> freshet.wire.Subscribe
-	30, // 18: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
-	41, // 19: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
-	19, // 20: freshet.wire.Message.unsubscribe:type_name -> freshet.wire.Unsubscribe
-	20, // 21: freshet.wire.Message.hurry:type_name -> freshet.wire.Hurry
-	23, // 22: freshet.wire.Message.check:type_name -> freshet.wire.Check
-	34, // 23: freshet.wire.Message.receipt:type_name -> freshet.wire.Receipt
-	39, // 24: freshet.wire.Message.verify:type_name -> freshet.wire.Verify
-	15, // 25: freshet.wire.Message.want_bases:type_name -> freshet.wire.WantBases
-	21, // 26: freshet.wire.Message.start:type_name -> freshet.wire.Start
-	27, // 27: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
-	32, // 28: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
-	35, // 29: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
-	36, // 30: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
-	37, // 31: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
-	38, // 32: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
-	26, // 33: freshet.wire.Message.end:type_name -> freshet.wire.End
-	24, // 34: freshet.wire.Message.checked:type_name -> freshet.wire.Checked
-	33, // 35: freshet.wire.Message.forwarded:type_name -> freshet.wire.Forwarded
-	40, // 36: freshet.wire.Message.verified:type_name -> freshet.wire.Verified
-	16, // 37: freshet.wire.Message.bases:type_name -> freshet.wire.Bases
-	35, // 38: freshet.wire.Message.partial_layer:type_name -> freshet.wire.Piece
-	28, // 39: freshet.wire.Message.survey:type_name -> freshet.wire.Survey
-	42, // 40: freshet.wire.Message.question:type_name -> freshet.wire.Question
-	43, // 41: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
-	18, // 42: freshet.wire.Subscribe.fill:type_name -> freshet.wire.Fill
-	3,  // 43: freshet.wire.Subscribe.known:type_name -> freshet.wire.Claim
-	3,  // 44: freshet.wire.Subscribe.seal:type_name -> freshet.wire.Claim
-	35, // 45: freshet.wire.Subscribe.partial_layer:type_name -> freshet.wire.Piece
-	17, // 46: freshet.wire.Bases.bases:type_name -> freshet.wire.Base
-	25, // 47: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
-	22, // 48: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
-	29, // 49: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
-	27, // 50: freshet.wire.Digests.more:type_name -> freshet.wire.Digests
-	29, // 51: freshet.wire.Survey.scope:type_name -> freshet.wire.Scope
-	30, // 52: freshet.wire.Differences.more:type_name -> freshet.wire.Differences
-	31, // 53: freshet.wire.Rows.repair:type_name -> freshet.wire.Repair
-	32, // 54: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
-	31, // 55: freshet.wire.Piece.repair:type_name -> freshet.wire.Repair
-	3,  // 56: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
-	44, // 57: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
-	46, // 58: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	8,  // 7: freshet.wire.Frame.brokerage:type_name -> freshet.wire.Brokerage
+	4,  // 8: freshet.wire.Frame.claims:type_name -> freshet.wire.Claims
+	2,  // 9: freshet.wire.Frame.clocks:type_name -> freshet.wire.Clocks
+	0,  // 10: freshet.wire.Claim.kind:type_name -> freshet.wire.Claim.Kind
+	3,  // 11: freshet.wire.Claims.claims:type_name -> freshet.wire.Claim
+	3,  // 12: freshet.wire.Claims.seals:type_name -> freshet.wire.Claim
+	49, // 13: freshet.wire.Forwarding.partitions:type_name -> freshet.wire.Forwarding.PartitionsEntry
+	50, // 14: freshet.wire.Sublease.parts:type_name -> freshet.wire.Sublease.PartsEntry
+	7,  // 15: freshet.wire.Brokerage.sublease:type_name -> freshet.wire.Sublease
+	10, // 16: freshet.wire.Health.complaints:type_name -> freshet.wire.Complaint
+	12, // 17: freshet.wire.Offer.others:type_name -> freshet.wire.Offer
+	14, // 18: freshet.wire.Message.position:type_name -> freshet.wire.Position
+	15, // 19: freshet.wire.Message.subscribe:type_name -> freshet.wire.Subscribe
+	31, // 20: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
+	42, // 21: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
+	20, // 22: freshet.wire.Message.unsubscribe:type_name -> freshet.wire.Unsubscribe
+	21, // 23: freshet.wire.Message.hurry:type_name -> freshet.wire.Hurry
+	24, // 24: freshet.wire.Message.check:type_name -> freshet.wire.Check
+	35, // 25: freshet.wire.Message.receipt:type_name -> freshet.wire.Receipt
+	40, // 26: freshet.wire.Message.verify:type_name -> freshet.wire.Verify
+	16, // 27: freshet.wire.Message.want_bases:type_name -> freshet.wire.WantBases
+	22, // 28: freshet.wire.Message.start:type_name -> freshet.wire.Start
+	28, // 29: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
+	33, // 30: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
+	36, // 31: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
+	37, // 32: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
+	38, // 33: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
+	39, // 34: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
+	27, // 35: freshet.wire.Message.end:type_name -> freshet.wire.End
+	25, // 36: freshet.wire.Message.checked:type_name -> freshet.wire.Checked
+	34, // 37: freshet.wire.Message.forwarded:type_name -> freshet.wire.Forwarded
+	41, // 38: freshet.wire.Message.verified:type_name -> freshet.wire.Verified
+	17, // 39: freshet.wire.Message.bases:type_name -> freshet.wire.Bases
+	36, // 40: freshet.wire.Message.partial_layer:type_name -> freshet.wire.Piece
+	29, // 41: freshet.wire.Message.survey:type_name -> freshet.wire.Survey
+	43, // 42: freshet.wire.Message.question:type_name -> freshet.wire.Question
+	44, // 43: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
+	19, // 44: freshet.wire.Subscribe.fill:type_name -> freshet.wire.Fill
+	3,  // 45: freshet.wire.Subscribe.known:type_name -> freshet.wire.Claim
+	3,  // 46: freshet.wire.Subscribe.seal:type_name -> freshet.wire.Claim
+	36, // 47: freshet.wire.Subscribe.partial_layer:type_name -> freshet.wire.Piece
+	18, // 48: freshet.wire.Bases.bases:type_name -> freshet.wire.Base
+	26, // 49: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
+	23, // 50: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
+	30, // 51: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
+	28, // 52: freshet.wire.Digests.more:type_name -> freshet.wire.Digests
+	30, // 53: freshet.wire.Survey.scope:type_name -> freshet.wire.Scope
+	31, // 54: freshet.wire.Differences.more:type_name -> freshet.wire.Differences
+	32, // 55: freshet.wire.Rows.repair:type_name -> freshet.wire.Repair
+	33, // 56: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
+	32, // 57: freshet.wire.Piece.repair:type_name -> freshet.wire.Repair
+	3,  // 58: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
+	45, // 59: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
+	47, // 60: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -4788,7 +4859,7 @@ func file_wire_proto_init() {
 	if File_wire_proto != nil {
 		return
 	}
-	file_wire_proto_msgTypes[11].OneofWrappers = []any{
+	file_wire_proto_msgTypes[12].OneofWrappers = []any{
 		(*Message_Subscribe)(nil),
 		(*Message_Differences)(nil),
 		(*Message_Reads)(nil),
@@ -4821,7 +4892,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,6 +17,15 @@ type Shape struct{ Partitions, Groups int }
 // GroupOf returns the Raft group that orders a key's changes.
 func (s Shape) GroupOf(key row.Key) int { return Of(key, s.Partitions).Group(s.Groups) }
 
+// PartOf returns the part of all partitions that some groups order. Groups differ in size unless their number divides that of the partitions.
+func (s Shape) PartOf(groups []int) float64 {
+	partitions := 0
+	for _, group := range groups {
+		partitions += (s.Partitions - group + s.Groups - 1) / s.Groups
+	}
+	return float64(partitions) / float64(s.Partitions)
+}
+
 // All lists the partitions of a cluster that has count of them.
 func All(count int) []ID {
 	all := make([]ID, count)

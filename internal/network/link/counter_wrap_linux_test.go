@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/internal/feeding/precedence"
 	"github.com/larkfeed/freshet/internal/network/rawio"
 )
 
@@ -69,7 +70,7 @@ func TestALinkStillSendsOnceAConnectionsCountOfSegmentsHasWrapped(t *testing.T) 
 		permit := must(throttle.open("eu"))
 		defer permit.close()
 		select {
-		case <-permit.ask(1):
+		case <-permit.ask(precedence.Claim{Weight: 1}):
 			return true
 		case <-time.After(timeout):
 			return false

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/internal/feeding/precedence"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/background"
 	"github.com/larkfeed/freshet/internal/machine/clock"
@@ -52,7 +53,7 @@ type peer interface {
 	IntakeBehind(now time.Duration)
 	Next(now time.Duration, dst []byte, bytesPerSecond float64) []byte
 	RestUntil() time.Duration
-	Weight() int
+	Claim() precedence.Claim
 	SetHeld(held time.Duration, resentBytes int64)
 	SetUnused(time.Duration)
 	RemoteHeld(now time.Duration) bool

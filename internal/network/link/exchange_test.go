@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/mux"
+	"github.com/larkfeed/freshet/internal/feeding/precedence"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -102,11 +103,11 @@ func (p *talk) IntakeBehind(time.Duration) {}
 
 func (p *talk) SetUnused(time.Duration) {}
 
-func (p *talk) Weight() int {
+func (p *talk) Claim() precedence.Claim {
 	if p.backlog {
-		return 4
+		return precedence.Claim{Weight: 4}
 	}
-	return 0
+	return precedence.Claim{}
 }
 
 func (p *talk) Close() {

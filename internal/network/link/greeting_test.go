@@ -38,7 +38,7 @@ func TestASocketThatHasFailedNeverBlocksTheThrottle(t *testing.T) {
 		defer close(done)
 		for range 100 {
 			_, _ = s.awaitTurn(idle)
-			s.permit.ask(0) // and a turn that nobody takes
+			s.permit.ask(idle()) // and a turn that nobody takes
 			time.Sleep(time.Millisecond)
 		}
 	}()

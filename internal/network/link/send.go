@@ -23,7 +23,7 @@ const longWaitForCore = 10 * time.Millisecond
 // send takes turns for as long as the peer has frames, and sleeps when it has none.
 func (s *session) send(pacer *background.Pacer) error {
 	for {
-		turn, err := s.socket.awaitTurn(s.peer.Weight)
+		turn, err := s.socket.awaitTurn(s.peer.Claim)
 		if err != nil {
 			return err
 		}

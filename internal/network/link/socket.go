@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/internal/feeding/precedence"
 	"github.com/larkfeed/freshet/internal/machine/background"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/network/rawio"
@@ -231,11 +232,11 @@ func (s *socket) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// idle is the weight of a socket with no backlog.
-func idle() int { return 0 }
+// idle is the claim of a socket with no backlog.
+func idle() precedence.Claim { return precedence.Claim{} }
 
 // awaitTurn waits until the socket may write. Call finishTurn after the writing.
-func (s *socket) awaitTurn(weight func() int) (budget.Turn, error) {
+func (s *socket) awaitTurn(claim func() precedence.Claim) (budget.Turn, error) {
 	if s.permit == nil {
 		return budget.Turn{Bytes: localTurn, Unit: batch, Rate: math.Inf(1)}, context.Cause(s.ctx)
 	}
@@ -243,7 +244,7 @@ func (s *socket) awaitTurn(weight func() int) (budget.Turn, error) {
 		return budget.Turn{}, err
 	}
 	select {
-	case turn := <-s.permit.ask(weight()):
+	case turn := <-s.permit.ask(claim()):
 		return turn, nil
 	case <-s.ctx.Done():
 		return budget.Turn{}, context.Cause(s.ctx)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/internal/feeding/precedence"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
@@ -26,7 +27,7 @@ func TestCallersFromASiteWithNoLinkAreChargedToTheEgress(t *testing.T) {
 		e.throttle.with(func(_ time.Duration, limiter *budget.Limiter) {
 			flow := must(limiter.Open("eu"))
 			defer flow.Close()
-			flow.Ask(1)
+			flow.Ask(precedence.Claim{Weight: 1})
 			limiter.Deal(clock.Now(), func(*budget.Flow, budget.Turn) { given = true })
 		})
 		return given

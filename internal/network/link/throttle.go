@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
+	"github.com/larkfeed/freshet/internal/feeding/precedence"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 )
@@ -205,12 +206,12 @@ func (l *permit) identify(remote replica.Identity, peer peer) {
 	})
 }
 
-func (l *permit) ask(weight int) <-chan budget.Turn {
+func (l *permit) ask(claim precedence.Claim) <-chan budget.Turn {
 	l.throttle.with(func(now time.Duration, _ *budget.Limiter) {
 		if now-l.observedAt > 2*budget.Step {
 			l.observe() // or the next reading would take the flow to have waited since the last
 		}
-		l.flow.Ask(weight)
+		l.flow.Ask(claim)
 		l.throttle.deal(now)
 		if l.flow.Waiting() {
 			l.markBusy(now)

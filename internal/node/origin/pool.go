@@ -23,7 +23,7 @@ type poolService struct {
 
 // Borrow is part of the PoolService.
 func (s poolService) Borrow(_ context.Context, request *report.BorrowRequest) (*report.BorrowResponse, error) {
-	granted := s.origin.pool.Lend(clock.Now(), share.Request{Borrower: request.Borrower, Links: request.Links})
+	granted := s.origin.pool.Lend(clock.Now(), share.Request{Borrower: request.Borrower, Links: request.Links, Needs: request.Needs, Own: request.Own})
 	return &report.BorrowResponse{
 		Lender: granted.Lender, Parts: granted.Parts,
 		LastsUs: uint64(granted.Lasts.Microseconds()), FormerHolders: uint32(granted.FormerHolders),
@@ -70,7 +70,7 @@ func (s poolService) ask(ctx context.Context, lenders *siblings, lender config.N
 	ctx, cancel := context.WithTimeout(ctx, share.RetryEvery)
 	defer cancel()
 	askedAt := clock.Now()
-	answer, err := report.NewPoolServiceClient(connection).Borrow(ctx, &report.BorrowRequest{Borrower: request.Borrower, Links: request.Links})
+	answer, err := report.NewPoolServiceClient(connection).Borrow(ctx, &report.BorrowRequest{Borrower: request.Borrower, Links: request.Links, Needs: request.Needs, Own: request.Own})
 	if err != nil {
 		return false
 	}

@@ -26,6 +26,8 @@ type BorrowRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Borrower      uint64                 `protobuf:"fixed64,1,opt,name=borrower,proto3" json:"borrower,omitempty"`
 	Links         []string               `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
+	Needs         map[string]float64     `protobuf:"bytes,3,rep,name=needs,proto3" json:"needs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Own           float64                `protobuf:"fixed64,4,opt,name=own,proto3" json:"own,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +74,20 @@ func (x *BorrowRequest) GetLinks() []string {
 		return x.Links
 	}
 	return nil
+}
+
+func (x *BorrowRequest) GetNeeds() map[string]float64 {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
+}
+
+func (x *BorrowRequest) GetOwn() float64 {
+	if x != nil {
+		return x.Own
+	}
+	return 0
 }
 
 // BorrowResponse is a share.Grant.
@@ -148,10 +164,16 @@ var File_pool_proto protoreflect.FileDescriptor
 const file_pool_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"pool.proto\x12\x11freshet.report.v1\"A\n" +
+	"pool.proto\x12\x11freshet.report.v1\"\xd0\x01\n" +
 	"\rBorrowRequest\x12\x1a\n" +
 	"\bborrower\x18\x01 \x01(\x06R\bborrower\x12\x14\n" +
-	"\x05links\x18\x02 \x03(\tR\x05links\"\xe8\x01\n" +
+	"\x05links\x18\x02 \x03(\tR\x05links\x12A\n" +
+	"\x05needs\x18\x03 \x03(\v2+.freshet.report.v1.BorrowRequest.NeedsEntryR\x05needs\x12\x10\n" +
+	"\x03own\x18\x04 \x01(\x01R\x03own\x1a8\n" +
+	"\n" +
+	"NeedsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xe8\x01\n" +
 	"\x0eBorrowResponse\x12B\n" +
 	"\x05parts\x18\x01 \x03(\v2,.freshet.report.v1.BorrowResponse.PartsEntryR\x05parts\x12\x19\n" +
 	"\blasts_us\x18\x02 \x01(\x04R\alastsUs\x12%\n" +
@@ -176,21 +198,23 @@ func file_pool_proto_rawDescGZIP() []byte {
 	return file_pool_proto_rawDescData
 }
 
-var file_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_pool_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_pool_proto_goTypes = []any{
 	(*BorrowRequest)(nil),  // 0: freshet.report.v1.BorrowRequest
 	(*BorrowResponse)(nil), // 1: freshet.report.v1.BorrowResponse
-	nil,                    // 2: freshet.report.v1.BorrowResponse.PartsEntry
+	nil,                    // 2: freshet.report.v1.BorrowRequest.NeedsEntry
+	nil,                    // 3: freshet.report.v1.BorrowResponse.PartsEntry
 }
 var file_pool_proto_depIdxs = []int32{
-	2, // 0: freshet.report.v1.BorrowResponse.parts:type_name -> freshet.report.v1.BorrowResponse.PartsEntry
-	0, // 1: freshet.report.v1.PoolService.Borrow:input_type -> freshet.report.v1.BorrowRequest
-	1, // 2: freshet.report.v1.PoolService.Borrow:output_type -> freshet.report.v1.BorrowResponse
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: freshet.report.v1.BorrowRequest.needs:type_name -> freshet.report.v1.BorrowRequest.NeedsEntry
+	3, // 1: freshet.report.v1.BorrowResponse.parts:type_name -> freshet.report.v1.BorrowResponse.PartsEntry
+	0, // 2: freshet.report.v1.PoolService.Borrow:input_type -> freshet.report.v1.BorrowRequest
+	1, // 3: freshet.report.v1.PoolService.Borrow:output_type -> freshet.report.v1.BorrowResponse
+	3, // [3:4] is the sub-list for method output_type
+	2, // [2:3] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_pool_proto_init() }
@@ -204,7 +228,7 @@ func file_pool_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pool_proto_rawDesc), len(file_pool_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
