@@ -20,7 +20,7 @@ const mostSweeps = 4
 // for all blocks and not for several tails, those would keep each other from ever ending.
 // A narrow one's are no longer than their blocks, so it would gain nothing. It needs the connection's lock.
 func (c *Conn) sweepsAtOnce(now time.Duration) int {
-	if c.tailsCrowd && now < c.width.fastUntil {
+	if c.tailsCrowd && c.width.isWide(now) {
 		return 1
 	}
 	return mostSweeps

@@ -34,3 +34,30 @@ func TestAConnectionIsNarrowOnlyWhileItsBacklogMovesSlowly(t *testing.T) {
 		t.Error("a fast connection is narrow after its receiver has paused")
 	}
 }
+
+func TestAFastConnectionIsNarrowWhileItsNetworkAndNotItsReceiverIsShort(t *testing.T) {
+	c, _ := open(0)
+	attachBusy(c)
+	var now time.Duration
+	// waitFor carries the backlog for some seconds, in which the writes wait for the network and the receiver by those shares.
+	waitFor := func(seconds int, network, receiver float64) {
+		for end := now + time.Duration(seconds)*time.Second; now < end; {
+			took := float64(len(c.Next(now, nil, math.Inf(1)))) / (4 * narrowRate) * float64(time.Second)
+			c.WriteWaited(time.Duration(network*took), time.Duration(receiver*took))
+			now += time.Duration(took)
+			c.Tick(now)
+		}
+	}
+	if waitFor(5, 0.1, 0); c.isNarrow(now) {
+		t.Error("it is narrow though only its sender is slow")
+	}
+	if waitFor(3, 0.9, 0); !c.isNarrow(now) {
+		t.Error("it is not narrow though its network is full")
+	}
+	if waitFor(5, 0, 0); !c.isNarrow(now) {
+		t.Error("it is wide again as soon as the shorter blocks fit")
+	}
+	if waitFor(2, 0.4, 0.5); c.isNarrow(now) {
+		t.Error("it is narrow though its receiver cannot keep up")
+	}
+}

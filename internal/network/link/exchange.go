@@ -56,6 +56,7 @@ type peer interface {
 	Claim() precedence.Claim
 	SetHeld(held time.Duration, resentBytes int64)
 	SetUnused(time.Duration)
+	WriteWaited(forNetwork, forReceiver time.Duration)
 	RemoteHeld(now time.Duration) bool
 	Close()
 }

@@ -79,6 +79,7 @@ func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 	if socket.permit != nil {
 		socket.permit.identify(remote, s.peer)
 	}
+	socket.tellWait = s.peer.WriteWaited
 	var sender sync.WaitGroup
 	sender.Go(func() { socket.fail(s.send(x.Pacer)) })
 	socket.fail(s.receive(x.Pacer, remote, x.allowancesOf(remote)))

@@ -50,6 +50,8 @@ type socket struct {
 	largestBuffer int
 	// unsentLimit is how many bytes the kernel may hold that it has not sent; see unsent.go.
 	unsentLimit int
+	// tellWait, unless nil, is told what each write inside a site has waited for.
+	tellWait func(forNetwork, forReceiver time.Duration)
 }
 
 // ownCounts is what the process itself can count of a connection.
@@ -275,9 +277,7 @@ func (s *socket) write(p []byte) (int, error) {
 		return written, nil
 	}
 	s.core.Release()
-	began := clock.Now()
-	n, err := s.conn.Write(p[written:])
-	s.noteWait(clock.Now() - began)
+	n, err := s.writeAfterWait(p[written:])
 	return written + n, err
 }
 

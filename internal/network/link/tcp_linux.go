@@ -117,6 +117,16 @@ func kernelCounters(conn *net.TCPConn) (budget.Counters, bool) {
 	}, true
 }
 
+// readSendTimes returns zeros if the kernel does not say.
+func readSendTimes(conn *net.TCPConn) sendTimes {
+	var info unix.TCPInfo
+	control(conn, func(fd int) error { return rawio.TCPInfo(fd, &info) })
+	return sendTimes{
+		network:  time.Duration(info.Busy_time-info.Rwnd_limited) * time.Microsecond,
+		receiver: time.Duration(info.Rwnd_limited) * time.Microsecond,
+	}
+}
+
 // unacked returns the bytes in flight, given how many the send queue held just after info was read.
 //
 // Either of two counts may be too high. A segment that this machine's own qdisc or firewall drops counts as sent, and

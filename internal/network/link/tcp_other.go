@@ -16,6 +16,8 @@ func tuneForDistance(*net.TCPConn) {}
 
 func kernelCounters(*net.TCPConn) (budget.Counters, bool) { return budget.Counters{}, false }
 
+func readSendTimes(*net.TCPConn) sendTimes { return sendTimes{} }
+
 func bufferSize(*net.TCPConn) int { return 0 }
 
 func fitWindow(*net.TCPConn) {}

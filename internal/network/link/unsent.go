@@ -1,6 +1,10 @@
 package link
 
-import "time"
+import (
+	"time"
+
+	"github.com/larkfeed/freshet/internal/machine/clock"
+)
 
 // Nothing overtakes what the kernel has accepted. On a thin network a queue that suits a fast one holds many seconds, which every ping,
 // receipt and Progress then waits for, and a layer fills it before its sender can see that it is slow. So inside a site,
@@ -23,10 +27,23 @@ func fitUnsent(limit int, waited time.Duration) int {
 	return min(max(limit, leastUnsent), mostUnsent)
 }
 
-// noteWait follows each write that had to wait for the kernel.
-func (s *socket) noteWait(waited time.Duration) {
-	if limit := fitUnsent(s.unsentLimit, waited); s.permit == nil && limit != s.unsentLimit {
+// writeAfterWait writes what the kernel had no room for, and learns from the wait.
+func (s *socket) writeAfterWait(p []byte) (int, error) {
+	if s.permit != nil {
+		return s.conn.Write(p)
+	}
+	began, before := clock.Now(), readSendTimes(s.conn)
+	n, err := s.conn.Write(p)
+	waited, after := clock.Now()-began, readSendTimes(s.conn)
+	if limit := fitUnsent(s.unsentLimit, waited); limit != s.unsentLimit {
 		s.unsentLimit = limit
 		limitUnsent(s.conn, limit)
 	}
+	if s.tellWait != nil {
+		s.tellWait(max(after.network-before.network, 0), max(after.receiver-before.receiver, 0))
+	}
+	return n, err
 }
+
+// sendTimes is how long in all the kernel has had bytes to deliver: while the receiver's window had room, and while it had none.
+type sendTimes struct{ network, receiver time.Duration }
