@@ -169,6 +169,30 @@ Since run 6, each group has [its own room](a-room-for-each-group.md) in the inta
 The full rate was to be run again only once the lab's `slow-followers` keeps every publish within 3 s. It does not. It measured 3.3 and 2.99 s with no history. With the default history and disks that take 55% of that greater need, it measured 20.7 s on `c18d1f92`, in one run on a machine that other work was crowding.
 A run of 480 core-hours would most likely show only that again. So the step is `three-million.yaml`, unchanged, on the 83 machines and 447 cores of runs 2 to 4. It was rehearsed on one machine first.
 
+## Run 7: the origin holds, and two relays refuse
+
+The program was `c18d1f92`, with packets of 9,000 bytes between sites. The run took 74 core-hours. **It failed. No row was lost or wrong** in 67.7 million that were checked, and the fullest window was 0.88 of the budget.
+The worst origin machine lost 54% of its time, the worst relay 20% and the worst plain host 26%, as means of the whole run. The lab called the run void too, since one relay's machine was 81% busy.
+
+| | before the faults | whole run | limit |
+|---|---|---|---|
+| rows a second acknowledged | 3.05 million | 99.9% | 98% |
+| publish p99 | **296 ms** | 979 ms | 250 ms before |
+| mean staleness in the worst region | **1.64 s** | 0.72 s | 0.3 s before |
+| longest stall of a publish | | 2.2 s | 3 s |
+| other nodes that dropped out | **2** | | 0 |
+| µs a row at the origin | 17.0 | 16.6 | |
+
+The origin's tail did not come: a batch's p99 stayed near that of the best earlier run, on origin machines that lost more time than any of runs 2 to 4. The regions were worse than ever since run 1.
+A relay that gets its whole shard from its sibling needed more than that one connection carried, which is [bug 1910](bugs/1910-standing-by-relay-falls-behind-on-a-full-network.md).
+
+## The sixth question
+
+This too was written before any machine was borrowed for it.
+
+Bug 1910 was reproduced on one machine with a host, and fixed. But what limited the connection was only inferred. The division of the links and the store's tombstones have changed too.
+**Do the relays now keep up, and does the budget still hold with 24 senders?** The scenario and the machines' sizes stay.
+
 ## Where the steps stand
 
 **No step has passed.** We spent the machines on two runs at the full rate, so the first step was not played again, and ten million has never run on the rebuilt code.

@@ -13,4 +13,6 @@
 **What is left.** A move still costs a partition one or two new sessions, for the rows that were in flight to the old importer.
 A handover in which the old one stops first would avoid those, but would throw the rows in flight away with their bases, so we did not build it.
 
+In [run 7](../the-full-rate.md#run-7-the-origin-holds-and-two-relays-refuse), one relay began its feeds again 150 times, and a host's frontier was 23 s old. That relay was behind on a full connection ([bug 1910](1910-standing-by-relay-falls-behind-on-a-full-network.md)). We guessed that a backlog which is shrinking passes both checks, but 24 such bursts in the simulation ended no import, so we changed nothing.
+
 **Test.** `TestARelayTakesNoImportBackWhileItsSiblingsRowsPileUp`, in the simulation. It failed before the fix.

@@ -12,6 +12,6 @@ The test that had guarded against this had been eased, from a third of the conne
 We did not make it one at a time from the start, since there was no time to measure that at the full rate.
 
 **What we got wrong.** We first went one at a time after any round in vain. Three simulations of thin cards then failed. On a fast card that its blocks alone filled, the lag rose from 14 to 29 s, since a partition that had caught up crowded out the rest.
-With the two conditions those simulations pass, and that lag is 14 s again. A fast card with less than two and a half times the shortest blocks' rate may still never catch up. For rounded rows that is about a quarter to spare, but exact rows have no longer form.
+With the two conditions those simulations pass, and that lag is 14 s again. A fast card with less than two and a half times the shortest blocks' rate may still never catch up. For rounded rows that is about a quarter to spare, but exact rows have no longer form. [Bug 1910](1910-standing-by-relay-falls-behind-on-a-full-network.md)'s fix has since made such a connection narrow.
 
 **Test.** `TestSessionsWhoseTailsCrowdEachOtherOutCatchUpOneAtATime` has the rate of a third again. Without the fix, all 24 sessions stay behind. `TestSessionsGoOnTogetherWhereOneAtATimeWouldNotHelp` fails without either condition.

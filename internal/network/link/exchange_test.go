@@ -103,10 +103,9 @@ func (p *talk) IntakeBehind(time.Duration) {}
 
 func (p *talk) SetUnused(time.Duration) {}
 
-func (p *talk) Claim() precedence.Claim {
 func (p *talk) WriteWaited(_, _ time.Duration) {}
 
-func (p *talk) Weight() int {
+func (p *talk) Claim() precedence.Claim {
 	if p.backlog {
 		return precedence.Claim{Weight: 4}
 	}
