@@ -13,6 +13,6 @@ A reader that only stalls is worse, since a node logs under its locks: with a fu
 The queue holds 1 MiB. Later lines are dropped, and a line at their place says how many. Go's standard logger and gRPC's go through the same queue.
 A node that stops waits 2 s for the queue. One that has failed exits after 4 s even if it cannot print why, so that its supervisor restarts it.
 
-**Not covered.** The runtime writes a panic straight to standard error. With a stalled reader such a node hangs, until a liveness probe ends it.
+The runtime writes a panic straight to standard error, where it hung behind a stalled reader until [bug 1286](bugs/1286-restart-loop-uses-up-descriptors.md) was fixed.
 
 `TestNodesOutliveTheReaderOfTheirLogs` has both kinds of reader. Without the queue it timed out.

@@ -27,7 +27,7 @@ type logFlags struct {
 func (f logFlags) runNode(run func(*slog.Logger) error) error {
 	// SIGPIPE says that the log's reader has gone. SIGHUP asks for a reload, and must not end a node that has no file or is not yet following it.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE, syscall.SIGHUP)
-	queue := logqueue.New(os.Stderr, func(lines int) []byte {
+	queue := logqueue.New(logqueue.Stderr(), func(lines int) []byte {
 		var notice bytes.Buffer
 		f.logger(&notice).Error("dropped lines of this log, since nothing was reading it", "lines", lines)
 		return notice.Bytes()

@@ -75,7 +75,7 @@ type Log struct {
 	err error
 
 	mu    sync.Mutex
-	files map[uint64]disk.File
+	files map[uint64]segmentFile
 	// spares names the files that new segments will reuse; see reuse.go.
 	spares []string
 }
@@ -143,7 +143,7 @@ func (l *Log) writeFrame(records []record, data [][]byte) error {
 		directoryChecksum: Checksum(front[headerBytes:]),
 		dataBytes:         uint64(end - start),
 	}.put(front, l.segment, l.size)
-	out := pageWriter{file: l.file(l.segment), offset: l.size, buffer: l.buffer[:0]}
+	out := pageWriter{file: l.writable(l.segment), offset: l.size, buffer: l.buffer[:0]}
 	l.size = end
 	out.write(front)
 	for _, piece := range data {
@@ -154,7 +154,7 @@ func (l *Log) writeFrame(records []record, data [][]byte) error {
 	if out.err != nil {
 		return l.fail(out.err)
 	}
-	return l.fail(l.file(l.segment).Sync())
+	return l.fail(l.writable(l.segment).Sync())
 }
 
 // pageWriter gathers pieces into writes, each of which but the last ends with a page of the file. It keeps its first error.
@@ -234,7 +234,7 @@ func (l *Log) beginSegment() error {
 
 // writeFooter writes a segment's footer at its end. The first segment has none before it.
 func (l *Log) writeFooter(segment uint64, end int64) error {
-	file := l.file(segment)
+	file := l.writable(segment)
 	if file == nil {
 		return nil
 	}
@@ -285,7 +285,7 @@ func (l *Log) closeFiles() (err error) {
 	return err
 }
 
-func (l *Log) file(segment uint64) disk.File {
+func (l *Log) file(segment uint64) segmentFile {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.files[segment]

@@ -53,7 +53,7 @@ func Open(folder disk.FS) (*Log, Contents, error) { return OpenMakingRoom(folder
 // deletes the oldest segments before it writes anything. needless says how many of a group's first entries can go with them.
 func OpenMakingRoom(folder disk.FS, needless func(group int, stored *Group) int) (*Log, Contents, error) {
 	l := &Log{
-		folder: folder, latest: map[int]record{}, files: map[uint64]disk.File{},
+		folder: folder, latest: map[int]record{}, files: map[uint64]segmentFile{},
 		buffer: make([]byte, bufferBytes),
 	}
 	contents, err := l.recover()
@@ -131,6 +131,9 @@ func (l *Log) recover() (Contents, error) {
 		if err == nil && i == len(segments)-1 && l.lastWithFooter == l.segment && l.lastWithFooter != 0 {
 			err = missing(l.lastWithFooter + 1)
 			l.segment = max(l.segment, segment)
+		}
+		if err == nil && i < len(segments)-2 { // if the last is empty, the one before it has yet to get its footer
+			err = l.letGo(segment, segmentName(segment))
 		}
 		if errors.Is(err, disk.ErrDamaged) {
 			clear(l.latest)

@@ -70,7 +70,7 @@ func readRemains(folder disk.FS, prefix string, pastDamage bool) (*Remains, erro
 	if err != nil {
 		return nil, err
 	}
-	r := &Remains{Groups: map[int]*Group{}, log: &Log{folder: folder, files: map[uint64]disk.File{}}}
+	r := &Remains{Groups: map[int]*Group{}, log: &Log{folder: folder, files: map[uint64]segmentFile{}}}
 	var segments []uint64
 	for _, name := range names {
 		if number, err := strconv.ParseUint(strings.TrimPrefix(name, prefix+SegmentPrefix), 10, 63); err == nil && name == prefix+segmentName(number) {
@@ -88,6 +88,9 @@ func readRemains(folder disk.FS, prefix string, pastDamage bool) (*Remains, erro
 		if err == nil {
 			r.log.files[segment] = file
 			err = r.readSegment(&segmentReader{file: file, segment: segment}, i == len(segments)-1, pastDamage)
+		}
+		if err == nil {
+			err = r.log.letGo(segment, prefix+segmentName(segment))
 		}
 		if err != nil {
 			return nil, errors.Join(err, r.Close())

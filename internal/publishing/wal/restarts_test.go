@@ -4,8 +4,9 @@ import (
 	"syscall"
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/larkfeed/freshet/internal/storage/disk"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // fewDescriptors is a folder as one process sees it, which may have only so many files open.
@@ -41,9 +42,6 @@ func (f countedFile) Close() error {
 
 // A node that is killed soon after each start takes no checkpoint, and so never trims its log.
 func TestALogOpensAfterMoreRestartsThanItsProcessHasDescriptors(t *testing.T) {
-	if knownbug.StillFails(t, "too many open files") {
-		return
-	}
 	const descriptors = 32
 	folder := disk.NewMemory()
 	for start := range 2 * descriptors {
@@ -55,4 +53,36 @@ func TestALogOpensAfterMoreRestartsThanItsProcessHasDescriptors(t *testing.T) {
 			t.Fatalf("start %d: %v", start+1, err)
 		}
 	}
+}
+
+func TestEntriesOfMoreRunsThanThereAreDescriptorsAreRead(t *testing.T) {
+	const descriptors, runs = 8, 30
+	folder := &fewDescriptors{disk.NewMemory(), descriptors}
+	check := func(stored *Group, count int, read func(Entry) ([]byte, error)) {
+		t.Helper()
+		for i := range count {
+			if data, err := read(stored.Entries[i]); err != nil || len(data) != 1 || data[0] != byte(i) {
+				t.Fatalf("entry %d of %d is %v: %v", i+1, count, data, err)
+			}
+		}
+	}
+	for run := range runs {
+		log, contents, err := Open(folder)
+		if err != nil {
+			t.Fatalf("start %d: %v", run+1, err)
+		}
+		check(contents.Groups[0], run, log.Read)
+		entry := &raftpb.Entry{Index: new(uint64(run + 1)), Term: new(uint64(1)), Data: []byte{byte(run)}}
+		if _, err := log.Append([]Write{{Entries: []*raftpb.Entry{entry}}}); err != nil {
+			t.Fatal(err)
+		}
+		if err := log.Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	remains, err := ReadStopped(folder)
+	if err != nil {
+		t.Fatal(err)
+	}
+	check(remains.Groups[0], runs, remains.Read)
 }

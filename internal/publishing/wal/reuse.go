@@ -160,6 +160,6 @@ func (l *Log) cutOldBytes() error {
 		return l.err
 	}
 	l.spareBytes = 0
-	file := l.file(l.segment)
+	file := l.writable(l.segment)
 	return l.fail(errors.Join(file.Truncate(l.size), file.Sync()))
 }
