@@ -14,6 +14,8 @@ const (
 	leaderSilence = 800 * time.Millisecond
 	// seatStagger keeps the seats from campaigning together and splitting the vote.
 	seatStagger = 150 * time.Millisecond
+	// mostLeaderlessTerms stops the doubling of the wait for an election at about a quarter of an hour.
+	mostLeaderlessTerms = 11
 )
 
 // election decides when a follower campaigns. Raft's own timer is left unwound,
@@ -23,8 +25,8 @@ type election struct {
 
 	heardAt, campaignAt time.Duration
 	term                uint64
-	// leaderlessTerms counts terms since the last leader. Each makes the next wait longer,
-	// so that elections end even on disks that are slow to fsync.
+	// leaderlessTerms counts terms since the last leader. Each doubles the next wait, so that it comes
+	// to outlast the fsyncs of a vote. No term begins without a quorum's pre-votes, so a cut does not lengthen it.
 	leaderlessTerms int
 	// mayStepDownAt spaces out the times that an unfit leader leaves the others to elect a new one.
 	mayStepDownAt time.Duration
@@ -57,7 +59,7 @@ func (e *election) postpone(now time.Duration) {
 		turn += 2 * seats * seatStagger // and after the unfit ones, if it has just stepped down
 	}
 	jitter := time.Duration(m.node.options.Random.Int64N(int64(seatStagger / 2)))
-	e.campaignAt = now + time.Duration(max(e.leaderlessTerms, 1))*leaderSilence + TickEvery + turn + jitter
+	e.campaignAt = now + leaderSilence<<max(e.leaderlessTerms-1, 0) + TickEvery + turn + jitter
 }
 
 // warm reports whether the member could feed the regions at once, and at no cost, if it led.
@@ -91,7 +93,7 @@ func (e *election) observe(now time.Duration) {
 	m := e.member
 	status := m.raft.BasicStatus()
 	if e.term != m.hard.Term {
-		e.term, e.leaderlessTerms = m.hard.Term, min(e.leaderlessTerms+1, 4)
+		e.term, e.leaderlessTerms = m.hard.Term, min(e.leaderlessTerms+1, mostLeaderlessTerms)
 		m.changedAt = now
 		e.postpone(now)
 	}
