@@ -19,7 +19,10 @@ var errAnswerInDoubt = group.ErrNotLeader
 
 // writeRows gives each copy its part of writes, under a version that has just been issued. If some are beaten, so has the next.
 func (l *Ledger) writeRows(now time.Duration, p publish, version row.Version, lost losses) (err error) {
-	picked := l.pickSamples(p)
+	var picked []int
+	if !p.Has(entry.NoNewRows) {
+		picked = l.pickSamples(p, int(p.Writes), int(p.Deletes))
+	}
 	var sparing exporter.Sparing
 	if p.Has(entry.SkipUnchanged) {
 		sparing = exporter.Sparing{Spared: l.noteUnchanged, RenewUpTo: l.renewUpTo(p)}
@@ -32,6 +35,7 @@ func (l *Ledger) writeRows(now time.Duration, p publish, version row.Version, lo
 				}
 				if p.Has(entry.NoNewRows) {
 					l.removeNew(at, version)
+					picked = l.pickAmongTaken(at, p)
 				}
 				var putBacks []exporter.Write
 				if lost.beaten != nil {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/json"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/publishing/entry"
@@ -36,15 +37,26 @@ func (l *Ledger) Grids() []precision.Record {
 // SetSampler has the ledger show its publishes to a sampler. Call it before the ledger is used.
 func (l *Ledger) SetSampler(sampler *precision.Sampler) { l.sampler = sampler }
 
-// pickSamples counts a publish, and returns the writes of which the sampler wants to know more.
-func (l *Ledger) pickSamples(p publish) (picked []int) {
+// pickSamples counts so many of a publish's rows, and returns those of the writes of which the sampler wants to know more.
+func (l *Ledger) pickSamples(p publish, writes, deletes int) (picked []int) {
 	if p.Has(entry.Bulk) {
 		return nil
 	}
 	return l.sampler.Count(precision.Publish{
 		Group: l.group, Leading: l.leading,
-		Table: p.Table, Writes: int(p.Writes), Deletes: int(p.Deletes), Bytes: len(p.Values),
+		Table: p.Table, Writes: writes, Deletes: deletes, Bytes: writes * (len(p.Values) / max(int(p.Writes), 1)),
 	})
+}
+
+// pickAmongTaken is pickSamples for what is left of one copy's writes. Refused ids cross no link, and so must not make a grid coarser.
+func (l *Ledger) pickAmongTaken(at int, p publish) (picked []int) {
+	taken := l.writes[at]
+	writes := sort.Search(len(taken), func(i int) bool { return taken[i].Position >= uint32(p.Writes) }) // deletes come last
+	picked = l.pickSamples(p, writes, len(taken)-writes)
+	for i, n := range picked {
+		picked[i] = int(taken[n].Position)
+	}
+	return picked
 }
 
 // sample takes those of the picked writes that go to a locked copy. It must come while their rows have their old values.
