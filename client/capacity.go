@@ -17,7 +17,7 @@ type CapacityError struct {
 }
 
 func (e *CapacityError) Error() string {
-	return fmt.Sprintf("table %q: the origin has reached its capacity, and has refused %d new ids, such as %d: delete rows, or raise origin.capacity",
+	return fmt.Sprintf("table %q: the origin has reached its capacity, and has refused %d new ids, such as %d: delete rows, or raise origin.capacity or its memory, as `freshet status` says",
 		e.Table, len(e.IDs), e.IDs[0])
 }
 

@@ -119,3 +119,16 @@ func TestAFullOriginTakesRollbacksAndTowers(t *testing.T) {
 		t.Errorf("a new tower: %v", err)
 	}
 }
+
+// As with sessions, every id of the trainer is new. So a full origin takes none of its rows until old ones have expired.
+func TestRowsExpireInAFullOriginThatRefusesAllOfItsTrainersIDs(t *testing.T) {
+	c := start(t, withUserLimits("ttl: 5s, max_expiry_share: 1"))
+	publisher := c.publisher("trainer")
+	c.fill(publisher)
+	next := uint64(10_000)
+	c.await(func() error {
+		next += 10
+		_, err := publisher.Publish(c.ctx, usersOfNorm(next, next+10, 1))
+		return err
+	})
+}

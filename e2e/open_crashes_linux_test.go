@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/tool/local"
 	"github.com/larkfeed/freshet/knownbug"
 )
 
@@ -29,18 +30,45 @@ func TestAHostCountsWhatElseIsUnderItsMemoryLimit(t *testing.T) {
 	}
 }
 
-// The origin has no capacity, which is the default. It may refuse the rows or hold them up, or the node may fall behind.
-func TestAnOriginNodeStopsBeforeItsMemoryLimit(t *testing.T) {
+// restartOriginUnder gives the first origin node a memory limit from its start.
+func (c *limited) restartOriginUnder(limit int) *local.Process {
+	node := c.Origins[0]
+	c.must(node.Stop())
+	c.must(os.WriteFile(filepath.Join(c.cgroups, "memory.high"), fmt.Append(nil, limit), 0o600))
+	c.must(node.Start())
+	c.awaitRejoined(node)
+	return node
+}
+
+// A full origin could refuse these deletes. It must not pass over them, or a salvage could bring back the rows that they name.
+func TestDeletesOfAbsentIDsTakeNoOriginNodePastItsMemoryLimit(t *testing.T) {
 	if knownbug.StillFails(t, "origin.* would have been killed at") {
 		return
 	}
 	const limit = 120e6
 	c := startLimited(t)
-	node := c.Origins[0]
-	c.must(node.Stop())
-	c.must(os.WriteFile(filepath.Join(c.cgroups, "memory.high"), fmt.Append(nil, int(limit)), 0o600))
-	c.must(node.Start())
-	c.awaitRejoined(node)
+	node := c.restartOriginUnder(limit)
+	b := client.Batch{Table: "items", Deletes: make([]uint64, 50_000)}
+	for id := uint64(0); id < limit/20 && c.peakBytes(node) <= limit; {
+		for i := range b.Deletes {
+			b.Deletes[i] = id
+			id++
+		}
+		if _, err := c.publisher.Publish(c.ctx, b); err != nil {
+			t.Log("the origin takes no more deletes:", err)
+			break
+		}
+	}
+	if c.peakBytes(node) > limit {
+		t.Errorf("%s would have been killed at %.0f MB", node.Name, limit/1e6)
+	}
+}
+
+// The origin has no capacity, which is the default. It may refuse the rows or hold them up, or the node may fall behind.
+func TestAnOriginNodeStopsBeforeItsMemoryLimit(t *testing.T) {
+	const limit = 120e6
+	c := startLimited(t)
+	node := c.restartOriginUnder(limit)
 
 	ctx, cancel := context.WithTimeout(c.ctx, 2*time.Minute)
 	defer cancel()
@@ -58,12 +86,12 @@ func TestAnOriginNodeStopsBeforeItsMemoryLimit(t *testing.T) {
 	if c.peakBytes(node) > limit {
 		t.Errorf("%s would have been killed at %.0f MB", node.Name, limit/1e6)
 	}
+	c.awaitStatus(node.Name + `.*its memory is full`)
+	_, err := c.publisher.Publish(ctx, client.Batch{Table: "items", IDs: []uint64{0}, Values: b.Values[:1024], Deletes: []uint64{1}})
+	c.must(err)
 }
 
 func TestAnOriginNodeStartsOnADiskThatSomethingElseHasFilled(t *testing.T) {
-	if knownbug.StillFails(t, `(?s)stopped by itself.*no space left on device`) {
-		return
-	}
 	c := startForMuchTraining(t, "europe")
 	node := c.Origins[0]
 	c.shrinkDisks(32<<20, node)
@@ -80,9 +108,6 @@ func TestAnOriginNodeStartsOnADiskThatSomethingElseHasFilled(t *testing.T) {
 
 // The runtime reports SIGABRT as it does a panic. A node that has failed in any other way exits after 4 s, even if it cannot say why.
 func TestANodeThatCrashesExitsThoughTheReaderOfItsLogHasStalled(t *testing.T) {
-	if knownbug.StillFails(t, "has crashed, but does not exit") {
-		return
-	}
 	c := start(t, smallest())
 	reader, writer, err := os.Pipe()
 	c.must(err)

@@ -25,8 +25,9 @@ var protocol = layers[:slices.Index(layers, "machine")]
 
 // systemCalls lists the only files of those layers that know of an operating system.
 var systemCalls = []string{
-	"internal/storage/disk/os.go",          // the real folder, which only a process opens
-	"internal/storage/disk/os_file.go",     // and its files
+	"internal/storage/disk/os.go", // the real folder, which only a process opens
+	"internal/storage/disk/os_file.go",
+	"internal/storage/disk/os_reserve.go", "internal/storage/disk/os_reserve_linux.go", // and its files
 	"internal/storage/disk/memory_file.go", // for ENOSPC
 	"internal/storage/disk/sync_linux.go", "internal/storage/disk/sync_other.go",
 	// Whether a real folder is a copy, which only a process asks:

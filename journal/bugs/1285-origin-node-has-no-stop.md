@@ -1,11 +1,12 @@
-# 1285: An origin node has no stop before its memory limit, and cannot start on a full disk
+# 1285: An origin node had no stop before its memory limit, and could not start on a full disk
 
-**Open.** Found by a model that read the journal, where [the capacity](../the-origins-capacity.md) and [bug 740](740-short-checkpoint-hides-a-loss.md) admit it. No fix has been tried.
+**Fixed,** but for [the writes that are exempt](1880-full-origin-takes-exempt-writes.md). Found by a model that read the journal, where [the capacity](../the-origins-capacity.md) and [bug 740](740-short-checkpoint-hides-a-loss.md) admit it.
 
-**How it showed.** With no capacity, which is the default, a node takes rows past its limit. If another program takes the last byte of its disk, and it has no log to give up, it exits at each start.
+**How it showed.** With no capacity, which is the default, a node took rows past its limit. If another program took the last byte of its disk, and it had no log to give up, it exited at each start.
 
-**Cause.** Only hosts and relays watch their memory. And a start always writes a new segment of the log.
+**Cause.** Only hosts and relays watched their memory. And a start must write a segment and a checkpoint before it can free anything.
 
-**A likely fix.** Have a group refuse new rows when a member is short of memory, and keep a file of reserved room.
+**Fix.** A group refuses new ids while any member is short of memory, and a node keeps a file of reserved room. [The design](../an-origin-at-its-limits.md) has what was tried.
 
-**Test.** `TestAnOriginNodeStopsBeforeItsMemoryLimit` and `TestAnOriginNodeStartsOnADiskThatSomethingElseHasFilled` are expected to fail. The first reads a real node's peak against a made-up limit, and stops publishing as soon as that is passed. Both need root, for their mounts.
+**Test.** `TestAnOriginNodeStopsBeforeItsMemoryLimit` and `TestAnOriginNodeStartsOnADiskThatSomethingElseHasFilled` were expected failures. The first now also checks status, and that a full origin writes and deletes the rows that exist.
+These test parts that did not exist before, and so were not seen to fail: `TestALeaderKnowsThatAMemberIsFullUntilItHasRoomOrHasLongBeenAway`, `TestEntriesInFlightFitInTheWorkingMemory`, `TestFeedsGiveWayBeforeAWorkingProcessIsFull` and `TestAReserveIsRoomOnlyForTheFolderThatItCovers`.

@@ -98,7 +98,7 @@ func (r *Room) measure(age time.Duration) space {
 		return left
 	}
 	for _, p := range pools {
-		free, margin := p.free-reserved, min(marginShare*p.total+marginBytes, p.total/4)
+		free, margin := p.free-reserved, marginOf(p)
 		left.beyondMargin = min(left.beyondMargin, free-margin)
 		left.beyondDip = min(left.beyondDip, free-(1-dipShare)*margin)
 		// The dip goes to layers while few are under way. Otherwise it is lent to rows, which have that room once the layers have arrived.

@@ -20,7 +20,12 @@ type groupSize struct{ bytes, dueAt atomic.Int64 }
 
 // capacityFlag returns NoNewRows if a request's group is full. A rollback brings back only rows that there once was room for.
 func (p *pass) capacityFlag(c *candidate) entry.Flags {
-	if c.table.GroupCapacity == nil || c.Rows.Rollback {
+	switch {
+	case c.Rows.Rollback:
+		return 0
+	case c.table.IsShortOfMemory != nil && c.table.IsShortOfMemory(int(c.Group)):
+		return entry.NoNewRows
+	case c.table.GroupCapacity == nil:
 		return 0
 	}
 	size := &p.sizes[c.Group]
@@ -49,8 +54,8 @@ func refusalOfNewIDs(count int, ids []uint64) error {
 	if len(ids) > 0 {
 		named = fmt.Sprintf(", such as %d", ids[:min(len(ids), mostNamed)])
 	}
-	return status.Errorf(codes.InvalidArgument, "the origin has reached its capacity, and has refused %d new ids%s. The other rows are published. "+
-		"Delete rows, or raise origin.capacity. To be told of each refused id, set takes_refusals", count, named)
+	return status.Errorf(codes.InvalidArgument, "the origin has reached its capacity or filled its memory, and has refused %d new ids%s. The other rows are published. "+
+		"Delete rows, or see `freshet status`. To be told of each refused id, set takes_refusals", count, named)
 }
 
 // checkNoneRefused takes the ids of a request and their versions.

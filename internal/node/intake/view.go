@@ -30,6 +30,8 @@ type Table struct {
 	TakesAnyRows bool
 	// GroupCapacity returns the bytes of a group's rows at which the table takes no new ids there from a writer. It is nil for no limit.
 	GroupCapacity func(now time.Duration, group int, writer string) int64
+	// IsShortOfMemory reports whether the table takes no new ids in a group, for the sake of a member's memory. It is nil if it always does.
+	IsShortOfMemory func(group int) bool
 }
 
 func (t *Table) flagsOf(request *freshetv1.PublishToGroupRequest) entry.Flags {

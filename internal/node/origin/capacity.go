@@ -8,11 +8,27 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
-// warnAtShareOfCapacity leaves an operator time to add machines.
-const warnAtShareOfCapacity = 0.9
+const (
+	// warnAtShareOfCapacity leaves an operator time to add machines.
+	warnAtShareOfCapacity = 0.9
+	// One part in liveOnlyParts of the capacity is for the trainers of live releases.
+	liveOnlyParts = 20
+)
+
+// capacityOfNewRelease returns the bytes of all rows at which a release that is live nowhere takes no new ids.
+func capacityOfNewRelease(whole int64) int64 { return whole - whole/liveOnlyParts }
+
+// capacityFor returns the bytes of all rows at which a table takes no new ids, or zero for no limit.
+func capacityFor(whole int64, known *catalog.Catalog, table string) int64 {
+	if known != nil && known.HasReleases() && !known.IsLive(catalog.ReleaseOf(table)) {
+		return capacityOfNewRelease(whole)
+	}
+	return whole
+}
 
 // partitionsIn counts those of a group. Some have one more than others, unless the groups divide the partitions evenly.
 func partitionsIn(shape partition.Shape, group int) int64 {
@@ -31,12 +47,14 @@ func (o *origin) PrepareImport(ctx context.Context, request *freshetv1.PrepareIm
 	if err != nil {
 		return nil, err
 	}
-	response := &freshetv1.PrepareImportResponse{Closed: l.Closed(), Capacity: uint64(o.watcher.Current().Origin.Capacity)}
+	whole := o.watcher.Current().Origin.Capacity
+	response := &freshetv1.PrepareImportResponse{Closed: l.Closed(), Capacity: uint64(whole)}
 	for _, name := range request.Tables {
 		table, err := o.table(ctx, name)
 		if err != nil {
 			return nil, invalid(err)
 		}
+		response.Capacity = min(response.Capacity, uint64(capacityFor(whole, o.replica.Catalog(), name)))
 		if l.WritersStopped(table.ID()) {
 			response.StoppedTables = append(response.StoppedTables, name)
 		}
@@ -54,16 +72,17 @@ func (o *origin) PrepareImport(ctx context.Context, request *freshetv1.PrepareIm
 	return response, nil
 }
 
-// checkCapacityFor refuses a release whose values would take the origin past its capacity, where the live trainer's new ids would be refused too.
+// checkCapacityFor refuses a release whose values would not fit in its part of the capacity.
 // It goes by group 0, since the groups fill together. So call it on that group's leader.
 func (o *origin) checkCapacityFor(valueBytes uint64) error {
 	file := o.watcher.Current()
 	capacity, held := uint64(file.Origin.Capacity), uint64(o.ledgers[0].View().RowBytes()*int64(o.shape.Partitions)/partitionsIn(o.shape, 0))
-	if capacity == 0 || valueBytes == 0 || held+valueBytes <= capacity {
+	if capacity == 0 || valueBytes == 0 || held+valueBytes <= uint64(capacityOfNewRelease(file.Origin.Capacity)) {
 		return nil
 	}
-	return fmt.Errorf("with as many rows as the live release its values take %s, and the origin already holds about %s of its capacity of %s: "+
-		"retire a release, raise origin.capacity, or add --force if it has fewer rows", humanize.Bytes(valueBytes), humanize.Bytes(held), humanize.Bytes(capacity))
+	return fmt.Errorf("with as many rows as the live release its values take %s, and the origin already holds about %s of its capacity of %s, "+
+		"whose last %d%% is for live releases: retire a release, raise origin.capacity, or add --force if it has fewer rows",
+		humanize.Bytes(valueBytes), humanize.Bytes(held), humanize.Bytes(capacity), 100/liveOnlyParts)
 }
 
 // capacityTrouble tells of the fullest of the groups that this node leads. The room that imports hold counts, as it does for a trainer.

@@ -16,6 +16,7 @@ type view struct {
 	file     *config.Config
 	recorded *catalog.Catalog
 	reserved *reservations
+	memory   *memoryStop
 	// tables has an *intake.Table for each name that has been asked for, so a new catalog costs nothing for tables that nobody publishes to.
 	tables sync.Map
 }
@@ -28,7 +29,7 @@ func (o *origin) intakeView() *view {
 			return last
 		}
 		if recorded == o.replica.Catalog() { // or the file may have the releases of a later one
-			next := &view{file: file, recorded: recorded, reserved: &o.reserved}
+			next := &view{file: file, recorded: recorded, reserved: &o.reserved, memory: &o.memory}
 			o.view.Store(next)
 			return next
 		}
@@ -48,9 +49,12 @@ func (v *view) Table(name string) *intake.Table {
 		Config: settings, ID: settings.ID(),
 		TakesAnyRows: !v.recorded.HasReleases() || v.recorded.IsLive(catalog.ReleaseOf(name)) && !v.recorded.StateOfTable(name).Ended(),
 	}
-	if v.file.Origin.Capacity > 0 && !table.ID.Dense() { // a tower and its layout are a few rows, which every ranker needs
+	if !table.ID.Dense() { // a tower and its layout are a few rows, which every ranker needs
+		table.IsShortOfMemory = v.memory.refusesNewIDs
+	}
+	if capacity := capacityFor(v.file.Origin.Capacity, v.recorded, name); capacity > 0 && !table.ID.Dense() {
 		table.GroupCapacity = func(now time.Duration, group int, writer string) int64 {
-			return groupShare(v.file.Shape(), group, v.reserved.leftOf(v.file.Origin.Capacity, now, writer))
+			return groupShare(v.file.Shape(), group, v.reserved.leftOf(capacity, now, writer))
 		}
 	}
 	if inFile, err := v.file.Table(name); err == nil && (!inFile.Precision.Exact() || inFile.ExpiryPolicy().TTL > 0) {

@@ -102,6 +102,7 @@ func (o *origin) writeQuarantine(now time.Duration, state group.QuarantinedState
 	if err != nil {
 		return err
 	}
+	folder = o.room.reserve.Cover(folder)
 	if err := disk.Sign(folder, o.quarantines.owner); err != nil {
 		return err
 	}

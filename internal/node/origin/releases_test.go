@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -77,5 +78,34 @@ func TestAReleaseThatWouldPassTheCapacityIsRefused(t *testing.T) {
 	}
 	if err := create("v3", 64, false); err != nil {
 		t.Errorf("creating that one again: %v", err)
+	}
+}
+
+func TestAReleaseThatIsNotLiveLeavesRoomForTheLiveTrainer(t *testing.T) {
+	publisher, address := startConfiguredOrigin(t, strings.Replace(configuration, "origin:\n", "origin:\n  capacity: 1MB\n", 1), nil)
+	if _, err := publisher.Publish(t.Context(), items(0, 1000)); err != nil {
+		t.Fatal(err)
+	}
+	operator, err := client.DialOrigin(t.Context(), []string{address})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer operator.Close()
+	if _, err := operator.CreateRelease(t.Context(), &freshetv1.CreateReleaseRequest{Name: "v2"}); err != nil {
+		t.Fatal(err)
+	}
+	for next, step := 0, 2300; ; next, step = next+step, 40 {
+		b := items(next, step)
+		b.Table, b.Bulk, b.Paced = "items@v2", true, true
+		_, err := publisher.Publish(t.Context(), b)
+		if refusal, isFull := errors.AsType[*client.CapacityError](err); isFull && len(refusal.IDs) == step {
+			break
+		} else if err != nil && !isFull {
+			t.Fatal(err)
+		}
+		time.Sleep(60 * time.Millisecond) // until the groups are measured again
+	}
+	if _, err := publisher.Publish(t.Context(), items(5000, 50)); err != nil {
+		t.Errorf("the live trainer: %v", err)
 	}
 }

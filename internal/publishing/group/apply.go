@@ -52,8 +52,8 @@ func (m *member) nameTerm(now time.Duration) bool {
 	return r != nil && r.named && !r.renaming && m.leadership == r
 }
 
-// restingBytes is the most that a follower lets gather.
-const restingBytes = 4 << 20
+// restingBytes is the most that a follower lets gather, and maxApplyingBytes the most that Raft gives out to be applied.
+const restingBytes, maxApplyingBytes = 4 << 20, 16 << 20
 
 // resting reports whether committed entries may wait. Nobody waits for a follower's rows, so it
 // applies them in bulk, at each confirmation. What the entries of one group touch in common

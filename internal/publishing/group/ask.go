@@ -95,7 +95,7 @@ func (g *group) question(now time.Duration) *question {
 	if g.vouches() || g.isIncoming() || g.seatless() {
 		g.alsoRestarted = nodeRun{}
 	}
-	q := &question{Start: g.node.start, At: now, RequestedID: g.requestedID, Seen: g.known, AlsoRestarted: g.alsoRestarted}
+	q := &question{Start: g.node.start, At: now, RequestedID: g.requestedID, Seen: g.known, AlsoRestarted: g.alsoRestarted, Room: g.node.room}
 	if m := g.member; m != nil {
 		q.Silent = m.admission == silent
 		q.Log, q.Subject = m.proof.excerpt(), m.proof.subject()

@@ -112,3 +112,9 @@ func (m Message) Kind() string {
 	}
 	return m.raft.GetType().String()
 }
+
+// MostEntryBytes returns how much a node's members can hold together, if each is a follower that catches up.
+func MostEntryBytes(options Options, members int64) int64 {
+	limits := (&Node{options: options}).entryLimits()
+	return limits.cached + members*(maxAppendsInFlight*limits.appended+limits.applying)
+}

@@ -48,6 +48,8 @@ type group struct {
 	askAt, askWidelyAt time.Duration
 	// busyAt is when each node last said that it is busy.
 	busyAt map[string]time.Duration
+	// fullUntil has the other nodes that have said that they are short of memory; see full.go.
+	fullUntil map[string]time.Duration
 	// changedAt is the last time that the member had a leader, or that something happened which may lead to one.
 	changedAt time.Duration
 	// waiting is why the node cannot take part, in words.

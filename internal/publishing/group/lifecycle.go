@@ -95,6 +95,7 @@ func (m *member) restartAfterLoad(w *wal.Write) {
 
 func (m *member) start(now time.Duration) {
 	m.storage.hard, m.storage.membership = m.hard, m.membership
+	limits := m.node.entryLimits()
 	var err error
 	m.raft, err = raft.NewRawNode(&raft.Config{
 		ID: m.id, Storage: m.storage, Applied: m.handed.Index, Logger: quietLogger,
@@ -103,8 +104,8 @@ func (m *member) start(now time.Duration) {
 		// One append travels while a member syncs another, and all that is proposed meanwhile
 		// shares the next. So the busier a group is, the less an entry costs.
 		// Those two bound the group's rate, and between busy machines they take up to a second: see journal/appends-in-flight.md.
-		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxAppendsInFlight,
-		MaxCommittedSizePerReady: 16 << 20, MaxUncommittedEntriesSize: 256 << 20,
+		MaxSizePerMsg: uint64(limits.appended), MaxInflightMsgs: maxAppendsInFlight,
+		MaxCommittedSizePerReady: uint64(limits.applying), MaxUncommittedEntriesSize: 256 << 20,
 	})
 	if err != nil {
 		m.node.fail(err)

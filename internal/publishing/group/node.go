@@ -46,6 +46,9 @@ type Node struct {
 	// depositions counts the times that it has lost a group which it was not handing over.
 	depositions int
 	work        fitness.Work
+	// full is from SetFull, and room is what the node says of it.
+	full bool
+	room room
 	// relays is from SetRelays.
 	relays Relays
 	// damagedLogInTheWay says that the disk cannot keep a damaged log beside the rows that are set aside from it.
@@ -87,7 +90,7 @@ func Open(now time.Duration, options Options) (*Node, error) {
 	for number, machine := range options.Machines {
 		g := &group{
 			node: n, number: number, machine: machine, log: options.Log.With("group", number),
-			answers: map[string]heard{}, busyAt: map[string]time.Duration{}, lost: contents.Quarantined,
+			answers: map[string]heard{}, busyAt: map[string]time.Duration{}, fullUntil: map[string]time.Duration{}, lost: contents.Quarantined,
 		}
 		g.auditAt = now + options.AuditEvery
 		n.groups = append(n.groups, g)
@@ -124,6 +127,7 @@ func (n *Node) Tick(now time.Duration) {
 	}
 	n.rhythm.tick(now)
 	n.shareCache()
+	n.room = n.judgeRoom()
 	for _, g := range n.groups {
 		g.tick(now)
 	}

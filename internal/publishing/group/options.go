@@ -23,6 +23,7 @@
 //   - checked.go: a group that has stood still may have been restored, until something outside it says otherwise.
 //   - confirm.go: confirmations of leadership, and the lease that rests on them.
 //   - fitness.go: a node that has found itself sick gives up the groups that it leads.
+//   - full.go: a leader knows whether any member is short of memory.
 //   - compare.go: a member whose rows differ from the other two's gives them up.
 //   - reload.go: a member whose memory has damaged its rows loads them from its disk again.
 //   - stream.go, reads.go: appends wait until their entries have been read from the disk, on a lane.
@@ -80,6 +81,8 @@ type Options struct {
 	LongestRest time.Duration
 	// SpareMemory is nil unless the folder lies in memory. It then says how much more of that the machine can give.
 	SpareMemory func() (bytes float64, known bool)
+	// WorkingBytes, unless zero, is the memory for all entries that are cached, on their way, or being applied. See full.go.
+	WorkingBytes int64
 	// CacheBytes is the most of their newest entries that the node's members keep in memory, together.
 	CacheBytes int64
 	// AuditEvery is how often a leader does as Node.Audit says. Zero is never.

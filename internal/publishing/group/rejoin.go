@@ -57,6 +57,7 @@ func (g *group) answerQuestion(now time.Duration, from string, q *question) {
 		m.proof.provedBy = leaderInTerm{}
 	}
 	g.noteRestarts(now, from, q)
+	g.noteRoom(now, from, q.Room)
 	reply := func(now time.Duration, confirmed bool) {
 		a := g.standing(now)
 		a.Start, a.AskedAt, a.Confirmed = q.Start, q.At, confirmed

@@ -91,9 +91,16 @@ func (n *Node) shortOfRoom() bool {
 // that is written beside its old one, for rows and tags that none has yet, for the log's least growth before and during a cycle, and for two entries on top of that.
 // An Image must leave out whatever can be recomputed rather than take any of it.
 func (n *Node) Room() (needed, held int64) {
-	var largest, extra int64
 	for _, g := range n.groups {
 		held += g.condition.Held
+	}
+	return n.RoomForCheckpoints() + 2*n.cycleBytes()/leastGrowthParts + 2*n.options.CheckpointBytes, held
+}
+
+// RoomForCheckpoints is the part of Room without which no cycle can end, though the log does not grow.
+func (n *Node) RoomForCheckpoints() int64 {
+	var largest, extra int64
+	for _, g := range n.groups {
 		image := g.condition.leastImageBytes()
 		largest = max(largest, image)
 		if g.member != nil && g.member.phase == fetching {
@@ -102,7 +109,7 @@ func (n *Node) Room() (needed, held int64) {
 			extra += max(image-g.savedBytes, 0)
 		}
 	}
-	return largest + extra + 2*n.cycleBytes()/leastGrowthParts + 2*n.options.CheckpointBytes, held
+	return largest + extra
 }
 
 // holdsUpCut reports whether a cycle that began now would leave the log uncut for this member's sake, where a later one will not.

@@ -150,7 +150,7 @@ func (n *Node) shareCache() {
 			members++
 		}
 	}
-	n.cacheShare = n.options.CacheBytes / max(members, 1)
+	n.cacheShare = n.entryLimits().cached / max(members, 1)
 }
 
 // evictThrough drops the data of entries up to an index from memory.

@@ -61,7 +61,7 @@ class CapacityError(FreshetError):
     def __str__(self) -> str:
         return printable(
             f"table {self.table!r}: the origin has reached its capacity, and has refused {len(self.ids)} new ids, "
-            f"such as {self.ids[0]}: delete rows, or raise origin.capacity"
+            f"such as {self.ids[0]}: delete rows, or raise origin.capacity or its memory, as `freshet status` says"
         )
 
 

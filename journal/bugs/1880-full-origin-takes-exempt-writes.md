@@ -1,0 +1,9 @@
+# 1880: Some writes still take an origin node past its memory limit
+
+**Open.** Found by the model that built [the stop](../an-origin-at-its-limits.md).
+
+**How it shows.** A full group refuses only the new ids of embedding tables. A delete of an id that has no row leaves a tombstone of about 35 bytes for two bounds. New dense layers, rollbacks and salvages are exempt, as from the capacity. A node that joins a group loads all of it. Enough of any of these gets the node killed.
+
+**Why it is not fixed.** Passing over such a delete is easy, but a salvage relies on the tombstone to leave out a lost publish of that id, so that would trade a crash for a wrong answer. Refusing it needs clients that can be told of a refused delete. Having a full follower take no entries at all would keep from it the deletes that make room.
+
+**Test.** `TestDeletesOfAbsentIDsTakeNoOriginNodePastItsMemoryLimit` is expected to fail.
