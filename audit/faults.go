@@ -254,11 +254,11 @@ func (r *run) empty(n *node) {
 	shell("rm -rf %s; sync -f %s", r.folder(n), r.disk(n))
 }
 
-// damage flips bits in, zeroes a part of, truncates or removes some files. It spares those that name the cluster.
+// damage flips bits in, zeroes a part of, truncates or removes some files. It spares those that name the cluster, and one that is never read.
 func (r *run) damage(n *node, random *rand.Rand) {
 	var files, done []string
 	filepath.WalkDir(r.folder(n), func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() && entry.Name() != "IDENTITY" && get(entry.Info()).Size() > 0 {
+		if err == nil && entry.Type().IsRegular() && entry.Name() != "IDENTITY" && entry.Name() != "reserved-room" && get(entry.Info()).Size() > 0 {
 			files = append(files, path)
 		}
 		return nil

@@ -10,4 +10,4 @@
 
 **Cost.** A release that needs the last 5% is now refused. The live releases of several models still share one capacity.
 
-**Test.** `TestRowsExpireInAFullOriginThatRefusesAllOfItsTrainersIDs` and `TestAReleaseThatIsNotLiveLeavesRoomForTheLiveTrainer` failed without the fixes.
+**Test.** `TestAReleaseThatIsNotLiveLeavesRoomForTheLiveTrainer` failed without its fix. `TestRowsExpireInAFullOriginThatRefusesAllOfItsTrainersIDs` takes 10 s, and without its fix was stopped after 100.

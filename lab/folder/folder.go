@@ -93,7 +93,7 @@ func (f *Folder) damage(random *rand.Rand, format string, harm func(*os.File, in
 func (f *Folder) drawByte(random *rand.Rand) (name string, offset int64, err error) {
 	var seen int64
 	err = fs.WalkDir(os.DirFS(f.Path), ".", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.Type().IsRegular() {
+		if err != nil || !entry.Type().IsRegular() || path == "reserved-room" { // nothing reads that one
 			return err
 		}
 		info, err := entry.Info()
