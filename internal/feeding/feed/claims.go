@@ -123,7 +123,7 @@ func sumOfStart(start *wire.Start) uint32 {
 }
 
 func sumOfGone(gone *wire.Gone) uint32 {
-	return wordSum(0).add(gone.Table, gone.SenderFrontier).add(gone.Keys...).finish()
+	return wordSum(0).add(gone.Table, gone.SenderFrontier).add(gone.Keys...).add(gone.Versions...).finish()
 }
 
 func sumOfProgress(progress *wire.Progress) uint32 {

@@ -35,7 +35,7 @@ func (p *Partition) Compact(now time.Duration, slack store.Slack) bool {
 
 // needsSlotsToStay reports whether the feed may be going through the slots, as a survey does, or through its entries. It could miss one that moved.
 func (f *Feed) needsSlotsToStay() bool {
-	return f.sender != nil && f.sender.Comparing() || f.walks.guessing() || f.backlog.Orphans() > 0 || f.damaged()
+	return f.sender != nil && f.sender.Comparing() && f.sender.pruning == nil || f.walks.guessing() || f.backlog.Orphans() > 0 || f.damaged()
 }
 
 // followRow keeps what the feed believes of a row that has just moved: its floor, its base and its importance.

@@ -36,6 +36,8 @@
 // the relay receives (forward.go), and one that has left the log is sent the rows that have changed since (round.go).
 // One that comes back with a position that the relay knows goes on from there, and compares only dense layers (rejoin.go).
 //
+// A receiver whose memory is full is sent only deletes (prune.go).
+//
 // An origin codes a block once for all the regions that have caught up, and their Feeds record nothing either (shared.go).
 //
 // No call goes through a whole backlog. That is done in steps (walk.go), since callers hold a lock that pings wait for.

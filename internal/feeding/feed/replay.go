@@ -45,6 +45,32 @@ func (p *Partition) Replay(encoded []byte, decoder *coding.Decoder) error {
 	return nil
 }
 
+// replaySweep is what the last sweep of a replay has left: so many tombstones, all above a horizon.
+type replaySweep struct {
+	horizon    row.Version
+	tombstones int
+}
+
+// TidyReplayed follows each Replay, and frees what the running copy did: the room of deleted rows, and the tombstones up to the horizon.
+// A log would otherwise need memory for every id that has come and gone since its checkpoint.
+func (p *Partition) TidyReplayed() {
+	// A sweep goes through the whole index, so it waits until tombstones have grown by these parts of themselves and of the rows.
+	const ofTombstones, ofRows = 8, 32
+	last := &p.replaySweep
+	rows, tombstones, _ := p.Rows.Size()
+	if p.Rows.Horizon > last.horizon && tombstones > last.tombstones+last.tombstones/ofTombstones+rows/ofRows {
+		for _, table := range p.Rows.Tables() {
+			if table.Tombstones() > 0 {
+				p.DropTombstones(table, row.Range{}, p.Rows.Horizon)
+			}
+		}
+		last.horizon = p.Rows.Horizon
+		_, last.tombstones, _ = p.Rows.Size()
+	}
+	for p.Compact(0, store.Tight) {
+	}
+}
+
 func decodeHistory(encoded *wire.RedoHistory) history.History {
 	decoded := history.History{Restamped: row.Version(encoded.Restamped), Resumes: history.ResumesOf(encoded.Resumes)}
 	for i, id := range encoded.Ids {

@@ -64,7 +64,7 @@ func (s *Sender) becomeComparing() {
 
 // becomeStreamingIfCompared follows each answer to the opening comparison.
 func (s *Sender) becomeStreamingIfCompared() {
-	if s.state == Comparing && s.opening.done() {
+	if s.state == Comparing && s.opening.done() && s.pruning == nil {
 		s.state = Streaming
 		s.opening.survey = nil
 		s.retryAt, s.backoff = 0, 0 // blocks may have failed only for bases that were not yet known to be missing

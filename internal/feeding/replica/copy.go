@@ -45,6 +45,7 @@ type Copy struct {
 	closed bool
 	// outgrown says that the copy's rows have grown while memory was short; see room.go.
 	outgrown bool
+	pruned   map[*Peer]lastPruning
 	// retryAt is the earliest that the copy may subscribe to each peer again.
 	retryAt map[*Peer]time.Duration
 	// stalls counts the sessions from each peer that were given up since its last Progress.
@@ -69,7 +70,7 @@ type Copy struct {
 func newCopy(now time.Duration, node *Node, model *heldModel, id partition.CopyID) *Copy {
 	c := &Copy{
 		Node: node, Options: model.options, ID: id, model: model, Log: node.options.Log.With("partition", id.Partition),
-		retryAt: map[*Peer]time.Duration{}, stalls: map[*Peer]int{},
+		retryAt: map[*Peer]time.Duration{}, stalls: map[*Peer]int{}, pruned: map[*Peer]lastPruning{},
 	}
 	if id.Model != partition.BaseModel {
 		c.Log = c.Log.With("model", id.Model)
@@ -196,6 +197,7 @@ func (c *Copy) disconnect(peer *Peer) {
 	}
 	delete(c.retryAt, peer)
 	delete(c.stalls, peer)
+	delete(c.pruned, peer)
 	c.Policy.HandleDisconnect(peer)
 }
 

@@ -60,7 +60,7 @@ func (c *Copy) RemoteInbound() *Inbound {
 // prepare, if it is not nil, may add to the session and to its request before that is sent.
 func (c *Copy) Subscribe(now time.Duration, peer *Peer, prepare func(*Inbound, *wire.Subscribe)) {
 	retryAt, tried := c.retryAt[peer]
-	if tried && now < retryAt+c.pauseWhileFull() || c.InboundFrom(peer) != nil || peer.Closed() {
+	if tried && now < retryAt+c.pauseWhileFull(peer) || c.InboundFrom(peer) != nil || peer.Closed() {
 		return
 	}
 	c.retryAt[peer] = now + retryAfter
@@ -85,6 +85,10 @@ func (c *Copy) Subscribe(now time.Duration, peer *Peer, prepare func(*Inbound, *
 	in := &Inbound{Session: c.NewSession(peer), Receiver: receiver, began: now, heardAt: now}
 	if prepare != nil {
 		prepare(in, request)
+	}
+	if c.isFull() {
+		receiver.AskToPrune(request, c.pruned[peer].upTo)
+		in.Refill = nil
 	}
 	in.secret = request.CheckSecret
 	c.Inbound = append(c.Inbound, in)
@@ -233,6 +237,7 @@ func (in *Inbound) apply(context feed.Context, incarnation uint64, message *wire
 	c := in.copy
 	switch message.Body.(type) {
 	case *wire.Message_End:
+		in.notePruned(context.Now, message.GetEnd())
 		in.close()
 		return nil
 	case *wire.Message_Checked:

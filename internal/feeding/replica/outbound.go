@@ -322,6 +322,11 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 		out.end()
 		return messages
 	}
+	if end := out.Sender.Pruned(); end != nil && turn.Lane == mux.RowLane {
+		out.close(keepThroughCut)
+		// It is not posted, or it could overtake the last deletes.
+		return append(messages, out.address(&wire.Message{Body: &wire.Message_End{End: end}}))
+	}
 	if turn.Ping != out.answered {
 		out.stream.SetRowBacklog(out.Sender.RowBacklog())
 	}
@@ -367,7 +372,7 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 	out.noteCourse(turn.Now)
 	out.noteLateness(turn.Now)
 	worked := out.noteCatchUp()
-	more := (sentSome || worked) && (!out.Sender.Idle() || out.Sender.Auditing()) || out.Sender.Walking() || out.moreForSibling
+	more := (sentSome || worked) && (!out.Sender.Idle() || out.Sender.Auditing()) || out.Sender.Walking() || out.moreForSibling || out.Sender.Pruned() != nil
 	out.keepsUp = !more
 	out.requestTurns(more)
 	return messages

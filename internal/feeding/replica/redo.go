@@ -54,6 +54,9 @@ func (c *Copy) Replay(batch []byte) error {
 	c.Lock()
 	defer c.Unlock()
 	err := c.Partition.Replay(batch, decoder)
+	if !c.KeepsTombstones {
+		c.Partition.TidyReplayed()
+	}
 	c.repairTerms() // makes the spares
 	c.Partition.Unverified = c.Partition.Rows.Ceiling() > 0
 	return err

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/feed"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/store"
 )
 
@@ -12,11 +14,20 @@ import (
 // serves until the bound. So a copy whose rows grow while memory is short ends its sessions, and begins none until
 // the shortage is over. To its senders and its readers that is a cut. Changes that need no more memory are still taken.
 //
-// But dropping a table is how an operator makes room, and drops come with a session's Start. So a full copy
-// subscribes now and then, and ends that session as soon as it has started.
+// But deleting rows and dropping tables is how an operator makes room. So a full copy subscribes now and then for those alone; see feed/prune.go.
 
-// asksPerTarget is how often a full copy asks each sender for its drops.
-const asksPerTarget = 20
+const (
+	// asksPerTarget is how often a full copy asks each sender for its deletes.
+	asksPerTarget = 20
+	// A sender goes through its index to answer. So the copy also waits for restPerPruning times as long as the last answer took, up to a target.
+	restPerPruning = 10
+)
+
+// lastPruning is what a full copy has had of one sender.
+type lastPruning struct {
+	upTo row.Version
+	took time.Duration
+}
 
 // Room is what a driver knows of the process's memory. All methods but Allocate are called with a copy's lock held.
 type Room interface {
@@ -62,19 +73,36 @@ func (c *Copy) stopIfOutgrown(before int64) {
 		c.unsubscribeFromAll()
 	} else if c.isFull() {
 		for _, in := range slices.Clone(c.Inbound) {
-			if in.Receiver.State() != feed.Opening {
+			if in.Receiver.State() != feed.Opening && !in.Receiver.Prunes() {
 				in.Unsubscribe()
 			}
 		}
 	}
 }
 
-// pauseWhileFull returns how much longer than usual the copy waits between two subscriptions to one peer.
-func (c *Copy) pauseWhileFull() time.Duration {
-	if c.isFull() || c.waitsForLayerRoom() {
+// pauseWhileFull returns how much longer than usual the copy waits between two subscriptions to a peer.
+func (c *Copy) pauseWhileFull(peer *Peer) time.Duration {
+	switch {
+	case c.isFull():
+		return c.Options.Target/asksPerTarget + min(restPerPruning*c.pruned[peer].took, c.Options.Target)
+	case c.waitsForLayerRoom():
 		return c.Options.Target / asksPerTarget
 	}
 	return 0
+}
+
+// notePruned follows the End of a session.
+func (in *Inbound) notePruned(now time.Duration, end *wire.End) {
+	if c, upTo := in.copy, row.Version(end.GetPrunedTo()); upTo != 0 {
+		c.pruned[in.Peer] = lastPruning{upTo: upTo, took: now - in.began}
+		c.retryAt[in.Peer] = now
+		c.Partition.NotePruned(upTo)
+	}
+}
+
+// hasStopped reports whether the copy is falling behind for lack of memory. It needs only the read lock.
+func (c *Copy) hasStopped(now time.Duration) bool {
+	return c.outgrown && c.Node.room.Short() || c.waitsForLayerRoom() && c.Age(now) > c.Options.Target
 }
 
 // isFull reports whether the copy has stopped taking rows.

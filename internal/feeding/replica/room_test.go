@@ -1,6 +1,8 @@
 package replica_test
 
 import (
+	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -116,5 +118,69 @@ func TestAFullCopyHearsOfADropAndGoesOnInItsRoom(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestDeletesReachAFullCopyWhichThenGoesOnInTheirRoom(t *testing.T) {
+	const rows, kept = 600, 200
+	id, wide, later := partition.BaseModel.Copy(0), row.NewTable("wide", row.FP32, 256), row.NewTable("later", row.FP32, 256)
+	for _, full := range []string{"relay", "host", "relay and host"} {
+		for _, tombstones := range []string{"kept", "dropped"} {
+			t.Run(full+"/"+tombstones, func(t *testing.T) {
+				c := newChain(t, "relay")
+				c.ways[0].rate = math.Inf(1)
+				nodes := map[string]*replica.Node{"relay": c.relay.Node.Node, "host": c.addHost("relay").Node}
+				rooms := map[*replica.Copy]*heldRoom{}
+				write := func(table row.Table, first, end uint64, value []byte) {
+					for ; first < end; first++ {
+						c.extra = append(c.extra, exporter.Write{Table: table, Key: table.Key(first), Value: value})
+					}
+					c.step()
+					c.extra = nil
+				}
+				run := func(length time.Duration) {
+					for end := c.now + length; c.now < end; c.step() {
+						for held, room := range rooms {
+							room.held = held.Status(c.now).Bytes
+						}
+					}
+				}
+				write(wide, 0, rows, make([]byte, wide.Width()))
+				run(chainTarget / 10)
+				for _, name := range strings.Split(full, " and ") {
+					held := nodes[name].Copy(id)
+					rooms[held] = &heldRoom{limit: held.Status(c.now).Bytes + 1000}
+					nodes[name].SetRoom(rooms[held])
+				}
+				write(later, 0, rows/4, make([]byte, later.Width()))
+				run(chainTarget / 10)
+				if status := nodes[strings.Fields(full)[0]].Copy(id).Status(c.now); !status.Stopped {
+					t.Fatal("it has not stopped")
+				}
+
+				write(wide, kept, 2*rows, nil) // of which some never had a row
+				deleted := row.Version(c.now / chainStep)
+				if origin := c.origin.Copy(id).Partition; tombstones == "dropped" {
+					for _, w := range c.ways[:2] { // a sweep spares what a session still needs
+						w.from.Close()
+					}
+					c.ways = c.ways[2:]
+					origin.DropTombstones(origin.Rows.Table(wide), row.Range{}, deleted)
+					c.connect(c.origin.Node, c.relay.Node.Node, math.Inf(1))
+				}
+				run(chainTarget / 2)
+				for name, node := range nodes {
+					status, set := node.Copy(id).Status(c.now), node.Copy(id).Partition.Rows
+					if status.Frontier < deleted || status.NotReady != nil || status.Repaired > 0 {
+						t.Fatalf("the %s is at %d of %d, has mended %d rows, and its refusal is %v", name, status.Frontier, deleted, status.Repaired, status.NotReady)
+					}
+					for n := range uint64(2 * rows) {
+						if found := set.Get(set.Table(wide), wide.Key(n)); found.Deleted() != (n >= kept) {
+							t.Fatalf("the %s has row %d as %v", name, n, found.Version)
+						}
+					}
+				}
+			})
+		}
 	}
 }

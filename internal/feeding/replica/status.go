@@ -33,6 +33,8 @@ type CopyStatus struct {
 	Bytes, BaseBytes int64
 	// NotReady is why a relay's or host's copy would refuse, or nil.
 	NotReady error
+	// Stopped says that the copy takes no more rows, for lack of memory.
+	Stopped bool
 	// MayImport says that the copy is one that other sites may be asked to feed.
 	MayImport bool
 	// Leading: an origin's copy feeds the regions.
@@ -99,7 +101,7 @@ func (c *Copy) Status(now time.Duration) CopyStatus {
 	status := CopyStatus{
 		ID: c.ID, Group: c.ID.Group(c.Node.options.Shape().Groups),
 		Frontier: frontier, Ceiling: c.Partition.Rows.Ceiling(), Age: c.Age(now),
-		Audits: c.audits, Repaired: c.Partition.Repaired, BaseBytes: c.Partition.BaseBytes(),
+		Audits: c.audits, Repaired: c.Partition.Repaired, BaseBytes: c.Partition.BaseBytes(), Stopped: c.hasStopped(now),
 	}
 	status.Rows, status.Tombstones, status.Bytes = c.Partition.Rows.Size()
 	c.Policy.Describe(now, &status)

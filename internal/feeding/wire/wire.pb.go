@@ -1894,7 +1894,9 @@ type Subscribe struct {
 	// The receiver is a sibling, and may come to import in the sender's place; see replica/succession.go.
 	StandsBy bool `protobuf:"varint,86,opt,name=stands_by,json=standsBy,proto3" json:"stands_by,omitempty"`
 	// With takes_forwarded: the positions that the receiver holds, as a fanout.Held.
-	Held          []byte `protobuf:"bytes,90,opt,name=held,proto3" json:"held,omitempty"`
+	Held []byte `protobuf:"bytes,90,opt,name=held,proto3" json:"held,omitempty"`
+	// The receiver has no room for rows, and wants only deletes; see feed/prune.go.
+	Prune         *Prune `protobuf:"bytes,91,opt,name=prune,proto3" json:"prune,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2055,6 +2057,58 @@ func (x *Subscribe) GetHeld() []byte {
 	return nil
 }
 
+func (x *Subscribe) GetPrune() *Prune {
+	if x != nil {
+		return x.Prune
+	}
+	return nil
+}
+
+type Prune struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last End.pruned_to that this sender gave the receiver, or zero.
+	Above         uint64 `protobuf:"varint,1,opt,name=above,proto3" json:"above,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Prune) Reset() {
+	*x = Prune{}
+	mi := &file_wire_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Prune) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Prune) ProtoMessage() {}
+
+func (x *Prune) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Prune.ProtoReflect.Descriptor instead.
+func (*Prune) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Prune) GetAbove() uint64 {
+	if x != nil {
+		return x.Above
+	}
+	return 0
+}
+
 // WantBases asks a sibling for the bases of a region that the receiver has begun to feed.
 type WantBases struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2065,7 +2119,7 @@ type WantBases struct {
 
 func (x *WantBases) Reset() {
 	*x = WantBases{}
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2131,7 @@ func (x *WantBases) String() string {
 func (*WantBases) ProtoMessage() {}
 
 func (x *WantBases) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2144,7 @@ func (x *WantBases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WantBases.ProtoReflect.Descriptor instead.
 func (*WantBases) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{15}
+	return file_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WantBases) GetRegion() string {
@@ -2111,7 +2165,7 @@ type Bases struct {
 
 func (x *Bases) Reset() {
 	*x = Bases{}
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2177,7 @@ func (x *Bases) String() string {
 func (*Bases) ProtoMessage() {}
 
 func (x *Bases) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2190,7 @@ func (x *Bases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bases.ProtoReflect.Descriptor instead.
 func (*Bases) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{16}
+	return file_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Bases) GetRegion() string {
@@ -2167,7 +2221,7 @@ type Base struct {
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2233,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2246,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{17}
+	return file_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Base) GetTable() uint64 {
@@ -2244,7 +2298,7 @@ type Fill struct {
 
 func (x *Fill) Reset() {
 	*x = Fill{}
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2310,7 @@ func (x *Fill) String() string {
 func (*Fill) ProtoMessage() {}
 
 func (x *Fill) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2323,7 @@ func (x *Fill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fill.ProtoReflect.Descriptor instead.
 func (*Fill) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{18}
+	return file_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Fill) GetAbove() uint64 {
@@ -2301,7 +2355,7 @@ type Unsubscribe struct {
 
 func (x *Unsubscribe) Reset() {
 	*x = Unsubscribe{}
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2367,7 @@ func (x *Unsubscribe) String() string {
 func (*Unsubscribe) ProtoMessage() {}
 
 func (x *Unsubscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2380,7 @@ func (x *Unsubscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsubscribe.ProtoReflect.Descriptor instead.
 func (*Unsubscribe) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{19}
+	return file_wire_proto_rawDescGZIP(), []int{20}
 }
 
 // Hurry says that a host refuses lookups until it has all that has changed so far.
@@ -2338,7 +2392,7 @@ type Hurry struct {
 
 func (x *Hurry) Reset() {
 	*x = Hurry{}
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2404,7 @@ func (x *Hurry) String() string {
 func (*Hurry) ProtoMessage() {}
 
 func (x *Hurry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2417,7 @@ func (x *Hurry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hurry.ProtoReflect.Descriptor instead.
 func (*Hurry) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{20}
+	return file_wire_proto_rawDescGZIP(), []int{21}
 }
 
 type Start struct {
@@ -2390,7 +2444,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2456,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2469,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{21}
+	return file_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Start) GetFrontier() uint64 {
@@ -2494,7 +2548,7 @@ type TableSize struct {
 
 func (x *TableSize) Reset() {
 	*x = TableSize{}
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2560,7 @@ func (x *TableSize) String() string {
 func (*TableSize) ProtoMessage() {}
 
 func (x *TableSize) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2573,7 @@ func (x *TableSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSize.ProtoReflect.Descriptor instead.
 func (*TableSize) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{22}
+	return file_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TableSize) GetTable() uint64 {
@@ -2561,7 +2615,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2627,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2640,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{23}
+	return file_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Check) GetTable() uint64 {
@@ -2642,7 +2696,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2708,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2721,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{24}
+	return file_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Checked) GetMatches() []byte {
@@ -2688,7 +2742,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_wire_proto_msgTypes[25]
+	mi := &file_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2754,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[25]
+	mi := &file_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2767,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{25}
+	return file_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Drop) GetTable() uint64 {
@@ -2731,14 +2785,16 @@ func (x *Drop) GetVersion() uint64 {
 }
 
 type End struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not zero, the session was for deletes alone, and has sent all those up to this version.
+	PrunedTo      uint64 `protobuf:"varint,1,opt,name=pruned_to,json=prunedTo,proto3" json:"pruned_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_wire_proto_msgTypes[26]
+	mi := &file_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2806,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[26]
+	mi := &file_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2819,14 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{26}
+	return file_wire_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *End) GetPrunedTo() uint64 {
+	if x != nil {
+		return x.PrunedTo
+	}
+	return 0
 }
 
 // Digests says what the sender believes the receiver to hold, in some key ranges.
@@ -2783,7 +2846,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_wire_proto_msgTypes[27]
+	mi := &file_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +2858,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[27]
+	mi := &file_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +2871,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{27}
+	return file_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Digests) GetTable() uint64 {
@@ -2869,7 +2932,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_wire_proto_msgTypes[28]
+	mi := &file_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +2944,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[28]
+	mi := &file_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +2957,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{28}
+	return file_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Survey) GetTable() uint64 {
@@ -2947,7 +3010,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_wire_proto_msgTypes[29]
+	mi := &file_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3022,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[29]
+	mi := &file_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3035,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{29}
+	return file_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Scope) GetAbove() uint64 {
@@ -3020,7 +3083,7 @@ type Differences struct {
 
 func (x *Differences) Reset() {
 	*x = Differences{}
-	mi := &file_wire_proto_msgTypes[30]
+	mi := &file_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +3095,7 @@ func (x *Differences) String() string {
 func (*Differences) ProtoMessage() {}
 
 func (x *Differences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[30]
+	mi := &file_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +3108,7 @@ func (x *Differences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Differences.ProtoReflect.Descriptor instead.
 func (*Differences) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{30}
+	return file_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Differences) GetTable() uint64 {
@@ -3121,7 +3184,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_wire_proto_msgTypes[31]
+	mi := &file_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3196,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[31]
+	mi := &file_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3209,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{31}
+	return file_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Repair) GetSenderFrontier() uint64 {
@@ -3181,7 +3244,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_wire_proto_msgTypes[32]
+	mi := &file_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3256,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[32]
+	mi := &file_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3269,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{32}
+	return file_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Rows) GetTable() uint64 {
@@ -3295,7 +3358,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_wire_proto_msgTypes[33]
+	mi := &file_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3370,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[33]
+	mi := &file_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3383,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{33}
+	return file_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Forwarded) GetRows() *Rows {
@@ -3393,7 +3456,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_wire_proto_msgTypes[34]
+	mi := &file_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3405,7 +3468,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[34]
+	mi := &file_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3418,7 +3481,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{34}
+	return file_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Receipt) GetRun() uint64 {
@@ -3460,7 +3523,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_wire_proto_msgTypes[35]
+	mi := &file_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3472,7 +3535,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[35]
+	mi := &file_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3485,7 +3548,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{35}
+	return file_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Piece) GetTable() uint64 {
@@ -3550,6 +3613,8 @@ type Gone struct {
 	Table          uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
 	Keys           []uint64               `protobuf:"fixed64,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`
 	SenderFrontier uint64                 `protobuf:"varint,3,opt,name=sender_frontier,json=senderFrontier,proto3" json:"sender_frontier,omitempty"`
+	// For each key, the version of its tombstone. If there are none, sender_frontier stands for them.
+	Versions []uint64 `protobuf:"varint,4,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	// Of the other fields, or zero for none.
 	Checksum      uint32 `protobuf:"fixed32,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3558,7 +3623,7 @@ type Gone struct {
 
 func (x *Gone) Reset() {
 	*x = Gone{}
-	mi := &file_wire_proto_msgTypes[36]
+	mi := &file_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3570,7 +3635,7 @@ func (x *Gone) String() string {
 func (*Gone) ProtoMessage() {}
 
 func (x *Gone) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[36]
+	mi := &file_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3583,7 +3648,7 @@ func (x *Gone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gone.ProtoReflect.Descriptor instead.
 func (*Gone) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{36}
+	return file_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Gone) GetTable() uint64 {
@@ -3605,6 +3670,13 @@ func (x *Gone) GetSenderFrontier() uint64 {
 		return x.SenderFrontier
 	}
 	return 0
+}
+
+func (x *Gone) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
 }
 
 func (x *Gone) GetChecksum() uint32 {
@@ -3648,7 +3720,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_wire_proto_msgTypes[37]
+	mi := &file_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3660,7 +3732,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[37]
+	mi := &file_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3673,7 +3745,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{37}
+	return file_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Progress) GetFrom() uint64 {
@@ -3776,7 +3848,7 @@ type Audited struct {
 
 func (x *Audited) Reset() {
 	*x = Audited{}
-	mi := &file_wire_proto_msgTypes[38]
+	mi := &file_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3788,7 +3860,7 @@ func (x *Audited) String() string {
 func (*Audited) ProtoMessage() {}
 
 func (x *Audited) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[38]
+	mi := &file_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3801,7 +3873,7 @@ func (x *Audited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audited.ProtoReflect.Descriptor instead.
 func (*Audited) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{38}
+	return file_wire_proto_rawDescGZIP(), []int{39}
 }
 
 // Verify asks the sender to compare every value now, and to replace those that differ.
@@ -3813,7 +3885,7 @@ type Verify struct {
 
 func (x *Verify) Reset() {
 	*x = Verify{}
-	mi := &file_wire_proto_msgTypes[39]
+	mi := &file_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3825,7 +3897,7 @@ func (x *Verify) String() string {
 func (*Verify) ProtoMessage() {}
 
 func (x *Verify) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[39]
+	mi := &file_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3838,7 +3910,7 @@ func (x *Verify) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verify.ProtoReflect.Descriptor instead.
 func (*Verify) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{39}
+	return file_wire_proto_rawDescGZIP(), []int{40}
 }
 
 // Verified follows the last of those replacements.
@@ -3854,7 +3926,7 @@ type Verified struct {
 
 func (x *Verified) Reset() {
 	*x = Verified{}
-	mi := &file_wire_proto_msgTypes[40]
+	mi := &file_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3866,7 +3938,7 @@ func (x *Verified) String() string {
 func (*Verified) ProtoMessage() {}
 
 func (x *Verified) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[40]
+	mi := &file_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3879,7 +3951,7 @@ func (x *Verified) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verified.ProtoReflect.Descriptor instead.
 func (*Verified) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{40}
+	return file_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Verified) GetComplete() bool {
@@ -3912,7 +3984,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_wire_proto_msgTypes[41]
+	mi := &file_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3924,7 +3996,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[41]
+	mi := &file_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3937,7 +4009,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{41}
+	return file_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Reads) GetTable() uint64 {
@@ -3986,7 +4058,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_wire_proto_msgTypes[42]
+	mi := &file_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3998,7 +4070,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[42]
+	mi := &file_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4011,7 +4083,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{42}
+	return file_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Question) GetTable() uint64 {
@@ -4041,7 +4113,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_proto_msgTypes[43]
+	mi := &file_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4053,7 +4125,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[43]
+	mi := &file_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4066,7 +4138,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{43}
+	return file_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Answer) GetVersion() uint64 {
@@ -4109,7 +4181,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_wire_proto_msgTypes[44]
+	mi := &file_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4121,7 +4193,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[44]
+	mi := &file_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4134,7 +4206,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{44}
+	return file_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Wait) GetRegion() string {
@@ -4163,7 +4235,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_wire_proto_msgTypes[45]
+	mi := &file_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4175,7 +4247,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[45]
+	mi := &file_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4188,7 +4260,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{45}
+	return file_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Note) GetAuthor() uint64 {
@@ -4221,7 +4293,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_wire_proto_msgTypes[46]
+	mi := &file_wire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4233,7 +4305,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[46]
+	mi := &file_wire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4246,7 +4318,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{46}
+	return file_wire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Delivery) GetRegion() string {
@@ -4298,7 +4370,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_wire_proto_msgTypes[47]
+	mi := &file_wire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4310,7 +4382,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[47]
+	mi := &file_wire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4323,7 +4395,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{47}
+	return file_wire_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Backlog) GetRegion() string {
@@ -4523,7 +4595,7 @@ const file_wire_proto_rawDesc = "" +
 	"\ahighest\x18\x03 \x01(\x04R\ahighest\x12\x1c\n" +
 	"\trestamped\x18\x04 \x01(\x04R\trestamped\x12\x18\n" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x18\n" +
-	"\aresumes\x18\x06 \x03(\x06R\aresumes\"\x82\x05\n" +
+	"\aresumes\x18\x06 \x03(\x06R\aresumes\"\xad\x05\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\x04R\x06marked\x12\x16\n" +
@@ -4544,7 +4616,10 @@ const file_wire_proto_rawDesc = "" +
 	"\x10takes_unverified\x18A \x01(\bR\x0ftakesUnverified\x129\n" +
 	"\rpartial_layer\x18\xf2\x01 \x01(\v2\x13.freshet.wire.PieceR\fpartialLayer\x12\x1b\n" +
 	"\tstands_by\x18V \x01(\bR\bstandsBy\x12\x12\n" +
-	"\x04held\x18Z \x01(\fR\x04heldJ\x04\b<\x10=J\x04\b=\x10>J\x04\bF\x10G\"#\n" +
+	"\x04held\x18Z \x01(\fR\x04held\x12)\n" +
+	"\x05prune\x18[ \x01(\v2\x13.freshet.wire.PruneR\x05pruneJ\x04\b<\x10=J\x04\b=\x10>J\x04\bF\x10G\"\x1d\n" +
+	"\x05Prune\x12\x14\n" +
+	"\x05above\x18\x01 \x01(\x04R\x05above\"#\n" +
 	"\tWantBases\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\"I\n" +
 	"\x05Bases\x12\x16\n" +
@@ -4591,8 +4666,9 @@ const file_wire_proto_rawDesc = "" +
 	"\amatches\x18\x01 \x01(\fR\amatches\"6\n" +
 	"\x04Drop\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x05\n" +
-	"\x03End\"\xb9\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\"\n" +
+	"\x03End\x12\x1b\n" +
+	"\tpruned_to\x18\x01 \x01(\x04R\bprunedTo\"\xb9\x01\n" +
 	"\aDigests\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04bits\x18\x02 \x01(\rR\x04bits\x12\x1a\n" +
@@ -4655,11 +4731,12 @@ const file_wire_proto_rawDesc = "" +
 	"\x06offset\x18\x05 \x01(\rR\x06offset\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12\x1a\n" +
 	"\bchecksum\x18\a \x01(\x06R\bchecksum\x12,\n" +
-	"\x06repair\x18\b \x01(\v2\x14.freshet.wire.RepairR\x06repair\"u\n" +
+	"\x06repair\x18\b \x01(\v2\x14.freshet.wire.RepairR\x06repair\"\x91\x01\n" +
 	"\x04Gone\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12'\n" +
 	"\x0fsender_frontier\x18\x03 \x01(\x04R\x0esenderFrontier\x12\x1a\n" +
+	"\bversions\x18\x04 \x03(\x04R\bversions\x12\x1a\n" +
 	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xbd\x03\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
@@ -4731,7 +4808,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_wire_proto_goTypes = []any{
 	(Claim_Kind)(0),       // 0: freshet.wire.Claim.Kind
 	(*Frame)(nil),         // 1: freshet.wire.Frame
@@ -4749,41 +4826,42 @@ var file_wire_proto_goTypes = []any{
 	(*Message)(nil),       // 13: freshet.wire.Message
 	(*Position)(nil),      // 14: freshet.wire.Position
 	(*Subscribe)(nil),     // 15: freshet.wire.Subscribe
-	(*WantBases)(nil),     // 16: freshet.wire.WantBases
-	(*Bases)(nil),         // 17: freshet.wire.Bases
-	(*Base)(nil),          // 18: freshet.wire.Base
-	(*Fill)(nil),          // 19: freshet.wire.Fill
-	(*Unsubscribe)(nil),   // 20: freshet.wire.Unsubscribe
-	(*Hurry)(nil),         // 21: freshet.wire.Hurry
-	(*Start)(nil),         // 22: freshet.wire.Start
-	(*TableSize)(nil),     // 23: freshet.wire.TableSize
-	(*Check)(nil),         // 24: freshet.wire.Check
-	(*Checked)(nil),       // 25: freshet.wire.Checked
-	(*Drop)(nil),          // 26: freshet.wire.Drop
-	(*End)(nil),           // 27: freshet.wire.End
-	(*Digests)(nil),       // 28: freshet.wire.Digests
-	(*Survey)(nil),        // 29: freshet.wire.Survey
-	(*Scope)(nil),         // 30: freshet.wire.Scope
-	(*Differences)(nil),   // 31: freshet.wire.Differences
-	(*Repair)(nil),        // 32: freshet.wire.Repair
-	(*Rows)(nil),          // 33: freshet.wire.Rows
-	(*Forwarded)(nil),     // 34: freshet.wire.Forwarded
-	(*Receipt)(nil),       // 35: freshet.wire.Receipt
-	(*Piece)(nil),         // 36: freshet.wire.Piece
-	(*Gone)(nil),          // 37: freshet.wire.Gone
-	(*Progress)(nil),      // 38: freshet.wire.Progress
-	(*Audited)(nil),       // 39: freshet.wire.Audited
-	(*Verify)(nil),        // 40: freshet.wire.Verify
-	(*Verified)(nil),      // 41: freshet.wire.Verified
-	(*Reads)(nil),         // 42: freshet.wire.Reads
-	(*Question)(nil),      // 43: freshet.wire.Question
-	(*Answer)(nil),        // 44: freshet.wire.Answer
-	(*Wait)(nil),          // 45: freshet.wire.Wait
-	(*Note)(nil),          // 46: freshet.wire.Note
-	(*Delivery)(nil),      // 47: freshet.wire.Delivery
-	(*Backlog)(nil),       // 48: freshet.wire.Backlog
-	nil,                   // 49: freshet.wire.Forwarding.PartitionsEntry
-	nil,                   // 50: freshet.wire.Sublease.PartsEntry
+	(*Prune)(nil),         // 16: freshet.wire.Prune
+	(*WantBases)(nil),     // 17: freshet.wire.WantBases
+	(*Bases)(nil),         // 18: freshet.wire.Bases
+	(*Base)(nil),          // 19: freshet.wire.Base
+	(*Fill)(nil),          // 20: freshet.wire.Fill
+	(*Unsubscribe)(nil),   // 21: freshet.wire.Unsubscribe
+	(*Hurry)(nil),         // 22: freshet.wire.Hurry
+	(*Start)(nil),         // 23: freshet.wire.Start
+	(*TableSize)(nil),     // 24: freshet.wire.TableSize
+	(*Check)(nil),         // 25: freshet.wire.Check
+	(*Checked)(nil),       // 26: freshet.wire.Checked
+	(*Drop)(nil),          // 27: freshet.wire.Drop
+	(*End)(nil),           // 28: freshet.wire.End
+	(*Digests)(nil),       // 29: freshet.wire.Digests
+	(*Survey)(nil),        // 30: freshet.wire.Survey
+	(*Scope)(nil),         // 31: freshet.wire.Scope
+	(*Differences)(nil),   // 32: freshet.wire.Differences
+	(*Repair)(nil),        // 33: freshet.wire.Repair
+	(*Rows)(nil),          // 34: freshet.wire.Rows
+	(*Forwarded)(nil),     // 35: freshet.wire.Forwarded
+	(*Receipt)(nil),       // 36: freshet.wire.Receipt
+	(*Piece)(nil),         // 37: freshet.wire.Piece
+	(*Gone)(nil),          // 38: freshet.wire.Gone
+	(*Progress)(nil),      // 39: freshet.wire.Progress
+	(*Audited)(nil),       // 40: freshet.wire.Audited
+	(*Verify)(nil),        // 41: freshet.wire.Verify
+	(*Verified)(nil),      // 42: freshet.wire.Verified
+	(*Reads)(nil),         // 43: freshet.wire.Reads
+	(*Question)(nil),      // 44: freshet.wire.Question
+	(*Answer)(nil),        // 45: freshet.wire.Answer
+	(*Wait)(nil),          // 46: freshet.wire.Wait
+	(*Note)(nil),          // 47: freshet.wire.Note
+	(*Delivery)(nil),      // 48: freshet.wire.Delivery
+	(*Backlog)(nil),       // 49: freshet.wire.Backlog
+	nil,                   // 50: freshet.wire.Forwarding.PartitionsEntry
+	nil,                   // 51: freshet.wire.Sublease.PartsEntry
 }
 var file_wire_proto_depIdxs = []int32{
 	12, // 0: freshet.wire.Frame.offer:type_name -> freshet.wire.Offer
@@ -4799,59 +4877,60 @@ var file_wire_proto_depIdxs = []int32{
 	0,  // 10: freshet.wire.Claim.kind:type_name -> freshet.wire.Claim.Kind
 	3,  // 11: freshet.wire.Claims.claims:type_name -> freshet.wire.Claim
 	3,  // 12: freshet.wire.Claims.seals:type_name -> freshet.wire.Claim
-	49, // 13: freshet.wire.Forwarding.partitions:type_name -> freshet.wire.Forwarding.PartitionsEntry
-	50, // 14: freshet.wire.Sublease.parts:type_name -> freshet.wire.Sublease.PartsEntry
+	50, // 13: freshet.wire.Forwarding.partitions:type_name -> freshet.wire.Forwarding.PartitionsEntry
+	51, // 14: freshet.wire.Sublease.parts:type_name -> freshet.wire.Sublease.PartsEntry
 	7,  // 15: freshet.wire.Brokerage.sublease:type_name -> freshet.wire.Sublease
 	10, // 16: freshet.wire.Health.complaints:type_name -> freshet.wire.Complaint
 	12, // 17: freshet.wire.Offer.others:type_name -> freshet.wire.Offer
 	14, // 18: freshet.wire.Message.position:type_name -> freshet.wire.Position
 	15, // 19: freshet.wire.Message.subscribe:type_name -> freshet.wire.Subscribe
-	31, // 20: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
-	42, // 21: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
-	20, // 22: freshet.wire.Message.unsubscribe:type_name -> freshet.wire.Unsubscribe
-	21, // 23: freshet.wire.Message.hurry:type_name -> freshet.wire.Hurry
-	24, // 24: freshet.wire.Message.check:type_name -> freshet.wire.Check
-	35, // 25: freshet.wire.Message.receipt:type_name -> freshet.wire.Receipt
-	40, // 26: freshet.wire.Message.verify:type_name -> freshet.wire.Verify
-	16, // 27: freshet.wire.Message.want_bases:type_name -> freshet.wire.WantBases
-	22, // 28: freshet.wire.Message.start:type_name -> freshet.wire.Start
-	28, // 29: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
-	33, // 30: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
-	36, // 31: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
-	37, // 32: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
-	38, // 33: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
-	39, // 34: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
-	27, // 35: freshet.wire.Message.end:type_name -> freshet.wire.End
-	25, // 36: freshet.wire.Message.checked:type_name -> freshet.wire.Checked
-	34, // 37: freshet.wire.Message.forwarded:type_name -> freshet.wire.Forwarded
-	41, // 38: freshet.wire.Message.verified:type_name -> freshet.wire.Verified
-	17, // 39: freshet.wire.Message.bases:type_name -> freshet.wire.Bases
-	36, // 40: freshet.wire.Message.partial_layer:type_name -> freshet.wire.Piece
-	29, // 41: freshet.wire.Message.survey:type_name -> freshet.wire.Survey
-	43, // 42: freshet.wire.Message.question:type_name -> freshet.wire.Question
-	44, // 43: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
-	19, // 44: freshet.wire.Subscribe.fill:type_name -> freshet.wire.Fill
+	32, // 20: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
+	43, // 21: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
+	21, // 22: freshet.wire.Message.unsubscribe:type_name -> freshet.wire.Unsubscribe
+	22, // 23: freshet.wire.Message.hurry:type_name -> freshet.wire.Hurry
+	25, // 24: freshet.wire.Message.check:type_name -> freshet.wire.Check
+	36, // 25: freshet.wire.Message.receipt:type_name -> freshet.wire.Receipt
+	41, // 26: freshet.wire.Message.verify:type_name -> freshet.wire.Verify
+	17, // 27: freshet.wire.Message.want_bases:type_name -> freshet.wire.WantBases
+	23, // 28: freshet.wire.Message.start:type_name -> freshet.wire.Start
+	29, // 29: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
+	34, // 30: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
+	37, // 31: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
+	38, // 32: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
+	39, // 33: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
+	40, // 34: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
+	28, // 35: freshet.wire.Message.end:type_name -> freshet.wire.End
+	26, // 36: freshet.wire.Message.checked:type_name -> freshet.wire.Checked
+	35, // 37: freshet.wire.Message.forwarded:type_name -> freshet.wire.Forwarded
+	42, // 38: freshet.wire.Message.verified:type_name -> freshet.wire.Verified
+	18, // 39: freshet.wire.Message.bases:type_name -> freshet.wire.Bases
+	37, // 40: freshet.wire.Message.partial_layer:type_name -> freshet.wire.Piece
+	30, // 41: freshet.wire.Message.survey:type_name -> freshet.wire.Survey
+	44, // 42: freshet.wire.Message.question:type_name -> freshet.wire.Question
+	45, // 43: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
+	20, // 44: freshet.wire.Subscribe.fill:type_name -> freshet.wire.Fill
 	3,  // 45: freshet.wire.Subscribe.known:type_name -> freshet.wire.Claim
 	3,  // 46: freshet.wire.Subscribe.seal:type_name -> freshet.wire.Claim
-	36, // 47: freshet.wire.Subscribe.partial_layer:type_name -> freshet.wire.Piece
-	18, // 48: freshet.wire.Bases.bases:type_name -> freshet.wire.Base
-	26, // 49: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
-	23, // 50: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
-	30, // 51: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
-	28, // 52: freshet.wire.Digests.more:type_name -> freshet.wire.Digests
-	30, // 53: freshet.wire.Survey.scope:type_name -> freshet.wire.Scope
-	31, // 54: freshet.wire.Differences.more:type_name -> freshet.wire.Differences
-	32, // 55: freshet.wire.Rows.repair:type_name -> freshet.wire.Repair
-	33, // 56: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
-	32, // 57: freshet.wire.Piece.repair:type_name -> freshet.wire.Repair
-	3,  // 58: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
-	45, // 59: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
-	47, // 60: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	37, // 47: freshet.wire.Subscribe.partial_layer:type_name -> freshet.wire.Piece
+	16, // 48: freshet.wire.Subscribe.prune:type_name -> freshet.wire.Prune
+	19, // 49: freshet.wire.Bases.bases:type_name -> freshet.wire.Base
+	27, // 50: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
+	24, // 51: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
+	31, // 52: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
+	29, // 53: freshet.wire.Digests.more:type_name -> freshet.wire.Digests
+	31, // 54: freshet.wire.Survey.scope:type_name -> freshet.wire.Scope
+	32, // 55: freshet.wire.Differences.more:type_name -> freshet.wire.Differences
+	33, // 56: freshet.wire.Rows.repair:type_name -> freshet.wire.Repair
+	34, // 57: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
+	33, // 58: freshet.wire.Piece.repair:type_name -> freshet.wire.Repair
+	3,  // 59: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
+	46, // 60: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
+	48, // 61: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -4892,7 +4971,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

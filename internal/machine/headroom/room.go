@@ -30,7 +30,7 @@ type Room struct {
 	clock     func() time.Duration
 	collector *collector
 
-	short atomic.Bool
+	short, exhausted atomic.Bool
 	// step is how many more bytes rows may take before the next measurement.
 	step      atomic.Int64
 	measuring sync.Mutex
@@ -62,6 +62,9 @@ func (r *Room) now() time.Duration {
 
 // Short reports whether the last measurement found no room.
 func (r *Room) Short() bool { return r.short.Load() }
+
+// Exhausted is Short for rows that are being loaded. They may use the dip, so that a node which had stopped can load what it held, and hear of deletes.
+func (r *Room) Exhausted() bool { return r.exhausted.Load() }
 
 // Take says that rows have grown by some bytes.
 func (r *Room) Take(bytes int64) {
@@ -110,6 +113,7 @@ func (r *Room) measure(age time.Duration) space {
 		left.forRows = min(left.forRows, free-margin+lent)
 	}
 	r.short.Store(left.forRows <= 0)
+	r.exhausted.Store(left.beyondDip <= 0)
 	r.step.Store(max(int64(min(left.forRows, left.beyondMargin)/stepsToFull), leastStep))
 	return left
 }

@@ -5,6 +5,20 @@ import (
 	"time"
 )
 
+func TestANodeThatHasStoppedCanLoadWhatItHeld(t *testing.T) {
+	memory := pool{total: 1e9}
+	r := Room{read: func(time.Duration) []pool { return []pool{memory} }}
+	margin := marginShare*memory.total + marginBytes
+	memory.free = margin - leastStep
+	if r.Measure(); !r.Short() || r.Exhausted() {
+		t.Errorf("a step past its margin, short is %t and exhausted is %t", r.Short(), r.Exhausted())
+	}
+	memory.free = margin / 3
+	if r.Measure(); !r.Exhausted() {
+		t.Error("a load may take nearly all of the margin")
+	}
+}
+
 func TestGrowthAloneFindsAShortageInTimeAndWithFewReadings(t *testing.T) {
 	for _, total := range []float64{100e6, 200e6, 145e9} {
 		free, readings := total*0.9, 0

@@ -49,6 +49,8 @@ type Report struct {
 	Revision uint64
 	// Ready lists the partitions of which it has a restored and fresh copy.
 	Ready []partition.ID
+	// Stopped lists those of which it takes no more rows, for lack of memory.
+	Stopped []partition.ID
 	// HasBases says that another region lacks rows of a partition that the relay is to give up. Only it has the bases of those rows.
 	HasBases bool
 	// Current says that its reports are still arriving. Steady says that they
@@ -132,9 +134,9 @@ func (e Evidence) unready(p partition.ID, before, after List) List {
 	if len(newcomers) == 0 && len(before) == len(after) {
 		return nil
 	}
-	// With the old relays gone there is nobody to copy from, and the new ones must import to catch up.
+	// With the old relays gone or full there is nobody to keep up with, and the new ones must import to catch up.
 	areRunning := e.any(after, func(r Report) bool { return r.Steady }) || e.TurnedAway && e.BoundPassed
-	if !e.any(before, func(r Report) bool { return r.Current }) && areRunning {
+	if !e.any(before, func(r Report) bool { return r.Current && !slices.Contains(r.Stopped, p) }) && areRunning {
 		return nil
 	}
 	if !e.any(after, func(r Report) bool { return r.ready(p) }) {

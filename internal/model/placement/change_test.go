@@ -91,6 +91,29 @@ func TestRelaysThatAreAllGoneAreReplacedAfterTheBound(t *testing.T) {
 	o.expect("after the bound", Leaving, "c", "d")
 }
 
+func TestFullRelaysAreReplacedWithoutWaitingForTheNewToCatchUp(t *testing.T) {
+	o := newOrigin(t, whole("c", "d"))
+	o.expect("at first", Announced, "a", "b")
+	o.log(0, 1)
+	o.expect("once it is logged", Joining, "a", "b")
+	stop := func(name string, stopped ...partition.ID) {
+		o.report(name, 0, 1)
+		said := o.Reports[name]
+		said.Stopped = stopped
+		o.Reports[name] = said
+	}
+	o.report("c")
+	o.report("d")
+	stop("a", 0, 1)
+	stop("b")
+	o.expect("while one old relay has room", Joining, "a", "b")
+	stop("b", 0)
+	o.expect("while the new lack a partition that the old keep fresh", Joining, "a", "b")
+	o.report("c", 1)
+	o.report("d", 1)
+	o.expect("once they have that", Leaving, "c", "d")
+}
+
 func TestRelaysThatAreTurnedAwayTakeOverAfterTheBoundWithoutAReport(t *testing.T) {
 	o := newOrigin(t, whole("c", "d"))
 	o.expect("at first", Announced, "a", "b")

@@ -16,7 +16,7 @@ import (
 // Protocol rises with every change to frames that an older node would misread, and whenever
 // an older node's word can no longer be trusted. Nodes of different protocols exchange nothing.
 // The hello's own layout never changes, so any two versions can say why they disagree.
-const Protocol = 10
+const Protocol = 11
 
 const maxHello = 2048
 

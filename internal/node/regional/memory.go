@@ -30,7 +30,7 @@ const (
 )
 
 var errFull = errors.New("has no memory for more rows: a partition that grows takes no more changes, and is served until the bound. " +
-	"Raise the memory limit, or add shards")
+	"Raise the memory limit, or add shards, or delete rows")
 
 // outlook is a node's memory at one moment.
 type outlook struct {
@@ -138,7 +138,7 @@ func (n *Node) watchMemory(ctx context.Context) {
 
 var errNoRoomToLoad = errors.New("has no memory to load the rest of its checkpoints: raise the memory limit, or give it a smaller shard")
 
-// roomyCopy is a copy whose loading waits while memory is short, until ctx ends.
+// roomyCopy is a copy whose loading waits while memory is exhausted, until ctx ends.
 type roomyCopy struct {
 	pacedCopy
 	ctx  context.Context
@@ -178,10 +178,10 @@ func (c roomyCopy) Replay(batch []byte) error {
 
 // awaitRoom first gives back the load's garbage, which nothing would collect while the load waits.
 func awaitRoom(ctx context.Context, room *headroom.Room) error {
-	if room.Short() {
+	if room.Exhausted() {
 		debug.FreeOSMemory()
 	}
-	for room.Short() {
+	for room.Exhausted() {
 		if !clock.Sleep(ctx, pollEvery) {
 			return ctx.Err()
 		}

@@ -32,6 +32,9 @@ func relayEvidence(reports []*report.ReportResponse) map[string]placement.Report
 				current.Ready = append(current.Ready, partition.ID(said.Partitions[i]))
 			}
 		}
+		for _, p := range said.Stopped {
+			current.Stopped = append(current.Stopped, partition.ID(p))
+		}
 		evidence[name] = current
 	}
 	return evidence

@@ -84,6 +84,11 @@ func (r *Relay) observe(now time.Duration, state replica.Status) *report.Relay {
 	r.noteServing(now, r.longestBound())
 
 	said := &report.Relay{Audits: audits, Hosts: r.hosts.count(now, r.node.Self.Name), Keeping: r.hosts.keeping()}
+	for _, held := range state.Copies {
+		if held.Stopped {
+			said.Stopped = append(said.Stopped, uint32(held.ID.Partition))
+		}
+	}
 	said.Eras = r.hosts.lowerEras(now, erasOf(state.Copies), groupsOf(state.Copies))
 	unserved := r.describeCopies(now, partition.BaseModel, state.Copies, said)
 	said.Census = r.census(now, said.Partitions)

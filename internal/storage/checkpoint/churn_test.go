@@ -6,14 +6,10 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/disk"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // Ids come and go at a steady pace. The running relay sweeps their tombstones, and uses the slots again.
 func TestARelayLoadsItsLogInTheMemoryThatItRanWith(t *testing.T) {
-	if knownbug.StillFails(t, "but its restart takes") {
-		return
-	}
 	const idsAtATime = 1000
 	folder := disk.NewMemory()
 	r := loggingRelay(t, folder)

@@ -74,6 +74,14 @@ const mostSkipped = 128
 // ScanStamped is Scan from a key on, for the rows of a table that keeps stamps and are Stamped. It lists one other row
 // now and then, so that its caller can stop there. The loop's body must not change the table.
 func (t *Table) ScanStamped(first row.Key, wanted Stamps) iter.Seq[Slot] {
+	return t.scanFew(first, &wanted)
+}
+
+// ScanTombstones is the same for the tombstones of any table.
+func (t *Table) ScanTombstones(first row.Key) iter.Seq[Slot] { return t.scanFew(first, nil) }
+
+// scanFew lists the rows that have some stamps, or given nil the tombstones.
+func (t *Table) scanFew(first row.Key, wanted *Stamps) iter.Seq[Slot] {
 	return func(yield func(Slot) bool) {
 		slots, skipped := make([]Slot, 0, prefetch.Batch), 0
 		flush := func() (goOn bool) {
@@ -89,7 +97,8 @@ func (t *Table) ScanStamped(first row.Key, wanted Stamps) iter.Seq[Slot] {
 				if e == vacant {
 					continue
 				}
-				if skipped++; !wanted.Has(*t.stampOf(e.slot())) && skipped <= mostSkipped {
+				isWanted := wanted != nil && wanted.Has(*t.stampOf(e.slot())) || wanted == nil && !t.isLive(e.slot())
+				if skipped++; !isWanted && skipped <= mostSkipped {
 					continue
 				}
 				if slots, skipped = append(slots, e.slot()), 0; len(slots) == cap(slots) && !flush() {

@@ -2098,6 +2098,7 @@ type Relay struct {
 	Region string `protobuf:"bytes,77,opt,name=region,proto3" json:"region,omitempty"`
 	// As in placement.Report.
 	HasBases bool        `protobuf:"varint,80,opt,name=has_bases,json=hasBases,proto3" json:"has_bases,omitempty"`
+	Stopped  []uint32    `protobuf:"varint,81,rep,packed,name=stopped,proto3" json:"stopped,omitempty"`
 	Audits   *Audits     `protobuf:"bytes,6,opt,name=audits,proto3" json:"audits,omitempty"`
 	Hosts    *HostCounts `protobuf:"bytes,7,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	// Of all its plain hosts, whichever relay counts them, by the first partition of their shard.
@@ -2247,6 +2248,13 @@ func (x *Relay) GetHasBases() bool {
 		return x.HasBases
 	}
 	return false
+}
+
+func (x *Relay) GetStopped() []uint32 {
+	if x != nil {
+		return x.Stopped
+	}
+	return nil
 }
 
 func (x *Relay) GetAudits() *Audits {
@@ -2976,7 +2984,7 @@ const file_report_proto_rawDesc = "" +
 	"\x06models\x18x \x03(\v2#.freshet.report.v1.Link.ModelsEntryR\x06models\x1aR\n" +
 	"\vModelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.freshet.report.v1.LinkR\x05value:\x028\x01\"\xa8\t\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.freshet.report.v1.LinkR\x05value:\x028\x01\"\xc2\t\n" +
 	"\x05Relay\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x12\x1e\n" +
 	"\n" +
@@ -2995,7 +3003,8 @@ const file_report_proto_rawDesc = "" +
 	"\x04sent\x18\f \x03(\v2\x1d.freshet.report.v1.TableTotalR\x04sent\x12)\n" +
 	"\x10catalog_revision\x18L \x01(\x04R\x0fcatalogRevision\x12\x16\n" +
 	"\x06region\x18M \x01(\tR\x06region\x12\x1b\n" +
-	"\thas_bases\x18P \x01(\bR\bhasBases\x121\n" +
+	"\thas_bases\x18P \x01(\bR\bhasBases\x12\x18\n" +
+	"\astopped\x18Q \x03(\rR\astopped\x121\n" +
 	"\x06audits\x18\x06 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\x123\n" +
 	"\x05hosts\x18\a \x01(\v2\x1d.freshet.report.v1.HostCountsR\x05hosts\x12<\n" +
 	"\x06census\x18\r \x03(\v2$.freshet.report.v1.Relay.CensusEntryR\x06census\x124\n" +
