@@ -20,6 +20,8 @@ const (
 	dipShare = 0.5
 	// What is under way counts against that size, down to tinyShare, so that a tiny layer need not wait for a slow transfer.
 	tinyShare = 1.0 / 32
+	// Transfers with a longer target than a claim's leave it asideShare, since they may outlast its bound. Rows keep the rest of the dip.
+	asideShare = dipShare / 2
 	// turnLasts is how long room is kept for a claimant that does not come back.
 	turnLasts = 10 * time.Second
 	// placeLasts is how long it stays in line without asking again.
@@ -49,11 +51,21 @@ func (c *claim) holdsUp(target time.Duration) bool {
 // Transfers has the granted bytes that are being filled, and will free as many once they are, by their staleness targets.
 type Transfers map[time.Duration]int64
 
-// awaitedBy returns the shortest target such that some bytes fit once the transfers up to it have ended.
-func (t Transfers) awaitedBy(bytes int64, left space) (target time.Duration, fits bool) {
+// upTo returns the bytes of those whose target is no longer than some.
+func (t Transfers) upTo(longest time.Duration) (total int64) {
+	for target, bytes := range t {
+		if target <= longest {
+			total += bytes
+		}
+	}
+	return total
+}
+
+// awaitedBy returns the shortest target such that a claim fits once the transfers up to it have ended.
+func (t Transfers) awaitedBy(c *claim, left space) (target time.Duration, fits bool) {
 	var freed int64
 	for _, target := range slices.Sorted(maps.Keys(t)) {
-		if freed += t[target]; left.plus(freed).take(bytes) {
+		if freed += t[target]; left.plus(freed).take(c.bytes, c.target) {
 			return target, true
 		}
 	}
@@ -119,24 +131,23 @@ func (r *Room) fits(claimant any, target time.Duration, bytes int64) bool {
 		if ahead.isNext && !ahead.holdsUp(target) {
 			continue // no room is kept for it while it waits for slower transfers
 		}
-		if !left.take(ahead.bytes) && ahead.holdsUp(target) {
+		if !left.take(ahead.bytes, ahead.target) && ahead.holdsUp(target) {
 			return false
 		}
 	}
-	return left.take(bytes)
+	return left.take(bytes, target)
 }
 
-// take reports whether some bytes fit, and if so deducts them.
-func (s *space) take(bytes int64) bool {
-	size, room := float64(bytes), s.beyondMargin
-	if size <= s.dip {
-		room = s.beyondDip
-	}
-	if size > room {
+// take reports whether a claim with some target fits, and if so deducts it.
+func (s *space) take(bytes int64, target time.Duration) bool {
+	size := float64(bytes)
+	switch {
+	case size <= s.dip && size <= s.beyondDip:
+	case size <= s.aside-float64(s.underWay.upTo(target)) && size <= s.beyondDip-s.aside:
+	case size <= s.beyondMargin:
+		s.dip, s.aside = 0, 0 // a small claim that dipped ahead of this one would take it past the margin
+	default:
 		return false
-	}
-	if size > s.dip {
-		s.dip = 0 // a small claim that dipped ahead of this one would take it past the margin
 	}
 	s.beyondMargin -= size
 	s.beyondDip -= size
@@ -182,10 +193,10 @@ func (l *line) deal(now time.Duration, left space) (anyWaits bool) {
 	var next []*claim
 	for _, c := range l.claims {
 		isHeldUp := slices.ContainsFunc(next, func(ahead *claim) bool { return ahead.holdsUp(c.target) })
-		if c.hasTurn, c.isNext = !isHeldUp && left.take(c.bytes), false; c.hasTurn {
+		if c.hasTurn, c.isNext = !isHeldUp && left.take(c.bytes, c.target), false; c.hasTurn {
 			c.lapses = min(c.lapses, now+turnLasts)
 			underWay[c.target] += c.bytes
-		} else if c.awaits, c.isNext = underWay.awaitedBy(c.bytes, left); c.isNext {
+		} else if c.awaits, c.isNext = underWay.awaitedBy(c, left); c.isNext {
 			if isHeldUp { // it then waits for what the one ahead of it does
 				c.awaits = max(c.awaits, c.target)
 			}
@@ -198,11 +209,6 @@ func (l *line) deal(now time.Duration, left space) (anyWaits bool) {
 
 // SetUnderWay keeps the transfers that are under way. Call it before Measure.
 func (r *Room) SetUnderWay(transfers Transfers) {
-	var total int64
-	for _, bytes := range transfers {
-		total += bytes
-	}
-	r.underWay.Store(total)
 	r.line.Lock()
 	defer r.line.Unlock()
 	r.line.underWay = transfers

@@ -3,8 +3,6 @@ package headroom
 import (
 	"testing"
 	"time"
-
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 const megabyte = 1_000_000
@@ -175,9 +173,6 @@ func TestAFastModelsClaimsDoNotKeepASlowOnesOut(t *testing.T) {
 }
 
 func TestASlowModelsTransferLeavesRoomForAFastOnesLayer(t *testing.T) {
-	if knownbug.StillFails(t, "the fast model has no room") {
-		return
-	}
 	r := roomWith(105) // which has room for 40 MB, and no more
 	if r.target = 10 * time.Minute; !r.take("slow", 40) {
 		t.Fatal("the largest layer should fit")
@@ -186,5 +181,21 @@ func TestASlowModelsTransferLeavesRoomForAFastOnesLayer(t *testing.T) {
 	r.Measure()
 	if r.target = time.Minute; !r.take("fast", 4) {
 		t.Error("the fast model has no room until the slow one's layer has arrived")
+	}
+}
+
+func TestFastModelsBesideASlowTransferDoNotStopRows(t *testing.T) {
+	const garbage = 12
+	r, underWay := roomWith(105), Transfers{time.Hour: 40 * megabyte}
+	r.target = time.Hour
+	r.take("slow", 40)
+	for _, r.target = range []time.Duration{time.Minute, time.Second} {
+		for r.SetUnderWay(underWay); r.take(nil, 4); r.SetUnderWay(underWay) {
+			underWay[r.target] += 4 * megabyte
+		}
+	}
+	r.free -= garbage * megabyte
+	if r.Measure(); r.Short() {
+		t.Errorf("rows have stopped beside the transfers %v", underWay)
 	}
 }

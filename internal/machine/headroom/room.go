@@ -39,15 +39,15 @@ type Room struct {
 	reserved  atomic.Int64
 	reserving sync.Mutex
 	line      line
-	underWay  atomic.Int64
 }
 
 // space is the result of a measurement, in bytes. Each field is that of the pool which allows least.
 type space struct {
 	// forRows, beyondMargin and beyondDip are what rows, large claims and small claims may take. They can be negative.
 	forRows, beyondMargin, beyondDip float64
-	// dip is the size of the largest small claim.
-	dip float64
+	// dip is the size of the largest small claim, and aside that of one beside slower transfers.
+	dip, aside float64
+	underWay   Transfers
 }
 
 // NewRoom returns the room of this process. Where the system does not tell, it is never short.
@@ -92,10 +92,12 @@ func (r *Room) measure(age time.Duration) space {
 	r.measuring.Lock()
 	defer r.measuring.Unlock()
 	reserved := float64(r.reserved.Load()) // before the reading, so that what settles meanwhile counts twice and not never
-	underWay := float64(r.underWay.Load())
+	r.line.Lock()
+	underWay := r.line.underWay
+	r.line.Unlock()
 	pools := r.read(age)
 	unknown := math.Inf(1)
-	left := space{unknown, unknown, unknown, unknown}
+	left := space{unknown, unknown, unknown, unknown, unknown, underWay}
 	if len(pools) == 0 {
 		r.step.Store(unknownStep)
 		return left
@@ -105,8 +107,9 @@ func (r *Room) measure(age time.Duration) space {
 		left.beyondMargin = min(left.beyondMargin, free-margin)
 		left.beyondDip = min(left.beyondDip, free-(1-dipShare)*margin)
 		// The dip goes to layers while few are under way. Otherwise it is lent to rows, which have that room once the layers have arrived.
-		lent := min(underWay, dipShare*margin)
+		lent := min(float64(underWay.upTo(math.MaxInt64)), dipShare*margin)
 		left.dip = min(left.dip, max(dipShare*margin-lent, tinyShare*margin))
+		left.aside = min(left.aside, asideShare*margin)
 		if r.Short() {
 			margin *= 1 + recoveredShare
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/machine/headroom"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
+	"github.com/larkfeed/freshet/internal/storage/pinned"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 	warnAhead, warnShare = 6 * time.Hour, 0.05
 	// Layers take turns on a node that has little room. One that has waited for starvedAfter is taken not to fit.
 	starvedAfter = 10 * time.Second
+	// Once one has waited for takeBackAfter, writes that have lasted as long again give up the replaced versions that they hold.
+	takeBackAfter = time.Second
 	// retryBatchEvery is about how long another partition's batch keeps its room.
 	retryBatchEvery = pollEvery / 5
 )
@@ -111,6 +114,7 @@ func (w *memoryWatch) gauges() []prometheus.Collector {
 // watchMemory keeps the outlook up to date until ctx ends.
 func (n *Node) watchMemory(ctx context.Context) {
 	var trend growth
+	var tookBack time.Duration
 	for now := range clock.Ticks(ctx, pollEvery) {
 		if n.Ready() != nil {
 			trend = growth{} // a fill is no sign of growth
@@ -123,6 +127,10 @@ func (n *Node) watchMemory(ctx context.Context) {
 			underWay[each.Options.Target] += each.LayerBytesUnderWay()
 		}
 		n.memory.room.SetUnderWay(underWay)
+		if now-tookBack >= takeBackAfter && n.memory.room.Starved(takeBackAfter) > 0 {
+			tookBack = now
+			pinned.TakeBack()
+		}
 		next := trend.forecast(now, float64(rows), n.memory.room.Measure())
 		if next.starved = n.memory.room.Starved(starvedAfter); next.starved > 0 || n.memory.room.Short() {
 			next.room, next.secondsLeft = 0, 0

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"errors"
 	"runtime"
 	"sync"
 	"testing"
@@ -8,7 +9,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/storage/disk"
-	"github.com/larkfeed/freshet/knownbug"
+	"github.com/larkfeed/freshet/internal/storage/pinned"
 )
 
 // hungFile begins its writes, and ends them only when it is resumed.
@@ -25,10 +26,9 @@ func (f hungFile) WriteAt(bytes []byte, offset int64) (int, error) {
 }
 
 func TestADiskThatHangsKeepsNoReplacedLayerInMemory(t *testing.T) {
-	if knownbug.StillFails(t, "the replaced layer is still in memory") {
-		return
-	}
-	r := loggingRelay(t, disk.NewMemory())
+	folder := disk.NewMemory()
+	r := loggingRelay(t, folder)
+	saved := recovered(t, folder.Clone())
 	log := r.files[partition.BaseModel.Copy(0)].log.writer
 	begun, resumed := make(chan struct{}), make(chan struct{})
 	log.file = hungFile{log.file, sync.OnceFunc(func() { close(begun) }), resumed}
@@ -39,12 +39,46 @@ func TestADiskThatHangsKeepsNoReplacedLayerInMemory(t *testing.T) {
 	r.WriteLogsWith(2*target, writes.Go)
 	<-begun
 	r.stepWithLayer(0, 1<<20)
+	pinned.TakeBack() // as a node does while a layer cannot get room
+	pinned.TakeBack()
 	if runtime.GC(); replaced.Value() != nil {
 		t.Error("the replaced layer is still in memory")
 	}
 	close(resumed)
 	writes.Wait()
-	if runtime.GC(); replaced.Value() != nil {
-		t.Log("something besides the write holds it")
+	if got := recovered(t, folder.Clone()); got != saved {
+		t.Errorf("after the torn write version %d came back, and not %d", got, saved)
+	}
+}
+
+type hungWriter struct {
+	begin   func()
+	resumed chan struct{}
+	written int
+}
+
+func (w *hungWriter) Write(bytes []byte) (int, error) {
+	if w.written += len(bytes); w.written > 512<<10 {
+		w.begin()
+		<-w.resumed
+	}
+	return len(bytes), nil
+}
+
+func TestACheckpointThatHangsKeepsNoReplacedLayerInMemory(t *testing.T) {
+	r := loggingRelay(t, disk.NewMemory())
+	r.stepWithLayer(0, 1<<20)
+	begun, resumed, failure := make(chan struct{}), make(chan struct{}), make(chan error)
+	go func() {
+		_, err := r.copy.Save(&hungWriter{begin: sync.OnceFunc(func() { close(begun) }), resumed: resumed})
+		failure <- err
+	}()
+	<-begun
+	r.stepWithLayer(0, 1<<20)
+	pinned.TakeBack()
+	pinned.TakeBack()
+	runtime.GC()
+	if close(resumed); !errors.Is(<-failure, pinned.ErrTakenBack) {
+		t.Error("the checkpoint still had the replaced layer")
 	}
 }

@@ -79,7 +79,7 @@ func TestALogThatEndsAmongTheBatchesOfOneWriteClaimsNoneOfThem(t *testing.T) {
 		if got := recovered(t, folder.Clone()); got != logged {
 			t.Fatalf("after %d of %d batches, version %d came back, and not %d", i, len(batches), got, logged)
 		}
-		if _, err := r.files[partition.BaseModel.Copy(0)].log.writer.append([]Batch{batch}); err != nil {
+		if _, err := r.files[partition.BaseModel.Copy(0)].log.writer.append(pin([]Batch{batch})); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -95,7 +95,7 @@ func TestABatchOfAnyLengthIsReadBack(t *testing.T) {
 	var want, got []int
 	for _, length := range []int{1, 12, 124, 236, 237, 1020, 1021, 1084, 2044, 5000, joinedBytes, 3 * joinedBytes} {
 		payload := bytes.Repeat([]byte{1, 2, 3}, length)[:length]
-		if _, err := f.log.writer.append([]Batch{{payload[:length/3], payload[length/3:]}}); err != nil {
+		if _, err := f.log.writer.append(pin([]Batch{{payload[:length/3], payload[length/3:]}})); err != nil {
 			t.Fatal(err)
 		}
 		want = append(want, length)

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/larkfeed/freshet/internal/storage/disk"
+	"github.com/larkfeed/freshet/internal/storage/pinned"
 )
 
 // A redo log holds the changes that a copy has had since one checkpoint began, in batches:
@@ -115,11 +116,34 @@ func reopenLog(folder disk.FS, checkpoint string, end logEnd) (*logWriter, error
 // Batch is the payload of one batch, in parts that go end to end.
 type Batch = [][]byte
 
-// joinedBytes is about the most that append copies in order to save writes. A larger part, such as a dense layer, is written from where it is.
+// pinnedBatches are batches on their way to the disk, whose dense layers can be taken back.
+type pinnedBatches [][]*pinned.Bytes
+
+// pin empties the batches that it is given.
+func pin(batches []Batch) pinnedBatches {
+	all := make(pinnedBatches, len(batches))
+	for i, batch := range batches {
+		for _, part := range batch {
+			all[i] = append(all[i], pinned.Pin(part))
+		}
+		clear(batch)
+	}
+	return all
+}
+
+func (batches pinnedBatches) close() {
+	for _, batch := range batches {
+		for _, part := range batch {
+			part.Close()
+		}
+	}
+}
+
+// joinedBytes is how much append gathers for one write.
 const joinedBytes = 256 << 10
 
 // append writes some batches, and returns how many bytes that took.
-func (w *logWriter) append(batches []Batch) (written int64, err error) {
+func (w *logWriter) append(batches pinnedBatches) (written int64, err error) {
 	at := io.NewOffsetWriter(w.file, w.size)
 	out := logBuffers.Get().(*bufio.Writer)
 	defer logBuffers.Put(out)
@@ -127,13 +151,15 @@ func (w *logWriter) append(batches []Batch) (written int64, err error) {
 	for _, batch := range batches {
 		length := 0
 		for _, part := range batch {
-			length += len(part)
+			length += part.Len()
 		}
 		sum := xxh3.NewSeed(w.chain)
 		summed := io.MultiWriter(sum, out)
 		_, _ = summed.Write(binary.LittleEndian.AppendUint32(nil, uint32(length))) // Flush reports any failure
 		for _, part := range batch {
-			_, _ = summed.Write(part)
+			if _, err := part.WriteTo(summed); err != nil {
+				return 0, err // the log ends in a torn batch
+			}
 		}
 		w.chain = sum.Sum64()
 		_, _ = out.Write(binary.LittleEndian.AppendUint64(nil, w.chain))

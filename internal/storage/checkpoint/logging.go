@@ -176,7 +176,9 @@ func (c *Cache) writeLog(f *file) int64 {
 	if !f.log.running() {
 		return 0
 	}
-	batches, complete := f.copy.TakeLog()
+	taken, complete := f.copy.TakeLog()
+	batches := pin(taken)
+	defer batches.close()
 	if !complete {
 		c.log.Info("a log has stopped until the next checkpoint: it lacks a change, or the disk fell behind", "file", logName(f.name))
 		c.stopLog(f)
