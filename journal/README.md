@@ -31,6 +31,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A starting configuration](a-starting-configuration.md)
 - [Names, silent addresses and firewalls](names-and-networks.md)
 - [A node stops before its memory does](a-node-stops-before-its-memory.md)
+- [A delete frees memory, even on a full node](a-delete-frees-memory.md)
 - [Memory is reserved before it is taken](memory-is-reserved.md)
 - [The origin's capacity](the-origins-capacity.md)
 - [An origin at its limits](an-origin-at-its-limits.md)

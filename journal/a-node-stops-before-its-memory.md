@@ -49,5 +49,5 @@ The old file now gives way if the disk has less room than the rows take. It does
 ## Not done
 
 - The origin has [a capacity](the-origins-capacity.md) only if its configuration gives one.
-- Deletes do not reach a full copy, since they share a session with the new ids. [Drops do](bugs/881-full-copy-hears-of-no-drop.md).
+- Deletes do not reach a full copy, since they share a session with the new ids. [Drops do](bugs/881-full-copy-hears-of-no-drop.md). [Later, deletes did too](a-delete-frees-memory.md).
 - The limit was a made-up `memory.high` in every test. No test had a kernel enforce it, or a machine run out.

@@ -30,7 +30,7 @@ A tombstone now keeps its row's slot, and with it the room for a value. That is 
 
 **A tombstone stays in the table's one index, and keeps a stamp.** Its key, version and checksum move to a second, narrow slab, and the index entry names that slab by one bit of its slot. That slab has its own stamps.
 A round then finds it as it finds any row, with no change outside package `store`. A separate set of tombstones was the other option. Every scan, comparison and lookup would have had to merge two sets, and one that forgot would lose a delete.
-`TestNoRoundLeavesAHole` and `TestAScanOfStampsFindsEveryWriteAndDeleteThoughRowsMove` fail if a delete loses its stamp.
+`TestNoRoundLeavesAHole` and `TestAScanOfStampsFindsEveryWriteAndDeleteThoughRowsMove` fail if a delete loses its stamp. [It has since been built](a-delete-frees-memory.md).
 
 ## The ration
 
