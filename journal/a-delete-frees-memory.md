@@ -34,4 +34,4 @@ The sender goes through its index for tombstones, and compares only if it has dr
 The first plan sent only the tombstones up to the sender's frontier. But two full relays each import half of the partitions, and neither frontier moves, so each would have had only half of the deletes. So a full relay passes on the deletes above its frontier too.
 
 Two relays and two hosts ran under limits of 260 to 360 MB that the kernel enforced, and were offered 340 MB of rows. Once all were full, a relay was killed and a host restarted. Then 240,000 rows were deleted.
-All four were ready 3.1 s later. Every id was looked up and was right, an audit mended nothing, and the kernel killed nobody.
+All four were ready 3.1 s later. Every id was looked up and was right, an audit mended nothing, and the kernel killed nobody. In a second run the relays were cut off until the origin had dropped the tombstones, and all were ready 4.1 s after the cut.

@@ -600,14 +600,10 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1284: [A tombstone takes a whole row's memory](1284-tombstone-takes-a-rows-memory.md)
 - 1285: [An origin node had no stop before its memory limit, and could not start on a full disk](1285-origin-node-has-no-stop.md)
 - 1286: [A loop of restarts used up the descriptors, and a panic hung behind a stalled log](1286-restart-loop-uses-up-descriptors.md)
+- 1287: [Full relays blocked the new shards that would save them](1287-full-relays-block-their-successors.md)
 - 1288: [A full origin stopped a table's ttl, and releases could take the live trainer's room](1288-full-origin-stops-the-ttl.md)
 - 1289: [With one slow disk and one dead node, no election ended](1289-no-election-on-a-slow-disk.md)
-- 1283: [A relay that ran within its limit cannot load its own folder](1283-relay-cannot-load-its-own-folder.md)
-- 1284: [A tombstone takes a whole row's memory](1284-tombstone-takes-a-rows-memory.md)
-- 1285: [An origin node has no stop before its memory limit, and cannot start on a full disk](1285-origin-node-has-no-stop.md) (open)
-- 1286: [A loop of restarts uses up the descriptors, and a panic hangs behind a stalled log](1286-restart-loop-uses-up-descriptors.md) (open)
 - 1305: [A ranker at its limit on threads aborts](1305-ranker-aborts-at-its-thread-limit.md) (open)
-- 1287: [Full relays blocked the new shards that would save them](1287-full-relays-block-their-successors.md)
 - 1292: [With uneven groups, ids were refused from 59% of the capacity](1292-uneven-groups-fill-early.md)
 - 1293: [Refused ids made auto round on an idle link](1293-refused-ids-count-as-load.md)
 - 1401: [New relays never took over from lost ones, on a thin link with a short target](1401-pings-silence-a-new-relay.md)
