@@ -19,7 +19,7 @@ Each case showed in two runs of two, and its control in neither.
 ## What held
 
 - **The order of batches.** Two runs had 25 kills and pauses of origin nodes, on a narrow link. Go made 21 loads beside 7,819 later batches, of which 6,346 failed by short deadlines or cancellations. Python made 32 loads beside 3,320, of which 150 failed. Three of its loads failed under a timeout of 3 s, and their errors were not kept. In 686 reads of all 20,000 rows at the origin, none went back.
-- **Rankers under faults.** One run of 200 s had TLS, two shards, a bound of 10 s and 19 faults of nodes. A `Ranker` on three threads gave 8,178 answers, and the C library 9,251. None was torn, unknown or past the bound. The trainer's 7 restarts from a checkpoint were accepted, and its 7 without one refused. An earlier run hung in its C program, which had not declared the table's options. It had 11 and 6 such restarts, with the same outcomes.
+- **Rankers under faults.** One run of 200 s had TLS, two shards, a bound of 10 s and 19 faults of nodes. A `Ranker` on three threads gave 8,178 answers, and the C library 9,251. None was torn, unknown or past the bound. The trainer's 7 restarts from a checkpoint were accepted, and its 7 without one refused. An earlier run hung in its C program, which had not declared the table's options. It had 12 and 6 such restarts, with the same outcomes.
 - **Plain `Publish` over gRPC.** Four writers made 1,001 publishes through 12 faults, and repeated each at random nodes. Every repeat got the first versions, and hosts ended with the last rows.
 - **28 training loops** ended with the origin equal to the model. They flushed, marked, saved or evaluated in inference mode, swapped tensors, saved on another thread, or exported, scripted or quantized the model between steps.
 - **Served models** with a scripted, traced or fx tower, a lookup on a pool's thread, or a cached method scored as the trainer did.
