@@ -62,6 +62,8 @@ type server struct {
 	answered, isRelay atomic.Bool
 	// refusal is its latest, or nil.
 	refusal atomic.Pointer[refusal]
+	// givenUp is set while it is on trial.
+	givenUp atomic.Pointer[givenUp]
 	load    hostLoad
 
 	// Only discovery touches these.

@@ -30,9 +30,12 @@ func (all results) isSmall() bool {
 }
 
 // awaitInline takes the inline calls' answers, and gives goroutines to those that are late.
-// It stops well before the hedge delay, or one stalled host would make those after it seem slow too.
+// It stops well before the hedge delay and the deadline, or one stalled host would make those after it seem slow too.
 func (l *lookup) awaitInline(ctx context.Context) {
 	patience := min(l.hedgeDelay.wait()/4, maxInlineWait)
+	if !l.deadline.IsZero() && len(l.inline) > 0 {
+		patience = min(patience, l.deadline.Sub(l.inline[0].sent)/2)
+	}
 	for _, r := range l.inline {
 		if !r.call.Await(r.sent.Add(patience/2), r.sent.Add(patience)) {
 			l.inBackground(ctx, r, r.call.finish)

@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
-	"slices"
+	"sync/atomic"
 )
 
 // Buffers is a caller's own memory for [Reader.LookupInto]. Each column has the first query's rows, then the second's, and so on.
@@ -18,6 +18,9 @@ type Buffers struct {
 	Answered []bool
 	// Validity gets that of the stalest row, for a caller that hands the rows on later. It may be nil.
 	Validity *Validity
+	// Discard may be nil. A caller that wants none of the rows any more sets it, and then cancels the context.
+	// The lookup then returns at once, however large it is, and leaves the columns in any state.
+	Discard *atomic.Bool
 }
 
 // LookupInto is [Reader.LookupMany] into memory that the caller has, which need not be cleared first. It does not take dense tables.
@@ -32,16 +35,15 @@ func (r *Reader) LookupInto(ctx context.Context, queries []Query, into Buffers) 
 	if err := into.lendTo(all); err != nil {
 		return err
 	}
-	l := newLookup(view, &r.hedgeDelay, all)
+	l := newLookup(ctx, view, &r.hedgeDelay, all)
 	defer l.release()
+	l.discard = into.Discard
 	err = r.run(ctx, l)
-	if err != nil {
-		all.forget(slices.DeleteFunc(all.positions(), l.has))
+	if err != nil || into.Answered != nil {
+		l.markAnswered(into.Answered)
 	}
-	if into.Answered != nil {
-		for i := range l.sources {
-			into.Answered[i] = l.has(i)
-		}
+	if l.isDiscarded() {
+		return context.Canceled
 	}
 	if into.Validity != nil {
 		*into.Validity = l.validity()
@@ -49,11 +51,30 @@ func (r *Reader) LookupInto(ctx context.Context, queries []Query, into Buffers) 
 	return err
 }
 
+// markAnswered fills that column, which may be nil, and clears the rows that have no answer.
+func (l *lookup) markAnswered(answered []bool) {
+	position := 0
+	for _, rows := range l.rows {
+		for i := range rows.IDs {
+			if l.isDiscarded() {
+				return
+			}
+			has := l.has(position)
+			if !has {
+				rows.forget(i)
+			}
+			if answered != nil {
+				answered[position] = has
+			}
+			position++
+		}
+	}
+}
+
 // validity returns that of the stalest answer which some row still has.
 func (l *lookup) validity() (shortest Validity) {
 	for _, r := range l.answered {
-		isKept := func(i int) bool { return l.sources[i] == r }
-		if r.answer.validity.endsBefore(shortest) && slices.ContainsFunc(r.positions, isKept) {
+		if r.answer.validity.endsBefore(shortest) && l.hasAnyFrom(r) {
 			shortest = r.answer.validity
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -42,6 +43,10 @@ type lookup struct {
 	unanswered int
 	waiting    []*request
 	failures   []error
+	// turns is nil if the rows fit in one call.
+	turns hostTurns
+	// discard is that of [Buffers], or nil.
+	discard *atomic.Bool
 	// deadline is zero if there is none.
 	deadline time.Time
 	// isHasty says that its timeout would be no news of its hosts; see [usualTimeout].
@@ -72,7 +77,7 @@ type request struct {
 	held bool
 	// dueAt is when it counts as slow, and after that when to look again for a host to ask, or for rows to renew.
 	dueAt time.Time
-	// heft is that of all the rows that its host was asked for at once, and turns is nil if those fit in one call.
+	// heft is that of all the rows that its host may answer for first, and turns is nil if the lookup fits in one call.
 	heft     time.Duration
 	turns    *semaphore.Weighted
 	hedged   bool // the rows have been passed on to other hosts
@@ -90,15 +95,19 @@ type request struct {
 	err    error
 }
 
-func newLookup(view *routes, hedgeDelay *hedgeDelay, rows results) *lookup {
-	return &lookup{
-		routes: view, hedgeDelay: hedgeDelay, rows: rows, workspace: takeWorkspace(rows, len(view.holders)),
+func newLookup(ctx context.Context, view *routes, hedgeDelay *hedgeDelay, rows results) *lookup {
+	l := &lookup{
+		routes: view, hedgeDelay: hedgeDelay, rows: rows, workspace: takeWorkspace(ctx, rows, len(view.holders)),
 		turn: rand.Int(), unanswered: rows.count(), refusing: view.refusingHosts(rows),
 	}
+	if rows.fitInOneCall(l.positions) < len(l.positions) {
+		l.turns = hostTurns{}
+	}
+	return l
 }
 
 func (l *lookup) run(ctx context.Context) error {
-	defer l.abandon()
+	defer l.abandon(ctx)
 	l.deadline, _ = ctx.Deadline()
 	l.sendsInline = l.rows.isSmall()
 	l.ask(ctx, l.positions, &request{asked: l.except})
@@ -107,12 +116,15 @@ func (l *lookup) run(ctx context.Context) error {
 	l.awaitInline(ctx)
 	for again := true; again; {
 		l.wait(ctx)
+		if l.isDiscarded() {
+			return context.Canceled
+		}
 		again = l.askAgainForOutdated(ctx)
 	}
 	if l.unanswered == 0 {
 		return nil
 	}
-	return fmt.Errorf("no answer for %d of %d rows: %w", l.unanswered, len(l.sources), errors.Join(append(l.failures, ctx.Err())...))
+	return fmt.Errorf("no answer for %d of %d rows: %w", l.unanswered, l.rows.count(), errors.Join(append(l.failures, ctx.Err())...))
 }
 
 // askAgainForOutdated is for rows that became outdated while the lookup waited for others. It reports whether it asked for any.
@@ -149,7 +161,7 @@ func (l *lookup) wait(ctx context.Context) {
 func (l *lookup) reviewDue(ctx context.Context, now time.Time) {
 	for _, r := range slices.Clone(l.waiting) {
 		switch {
-		case r.dueAt.After(now):
+		case r.dueAt.After(now) || ctx.Err() != nil:
 		case r.held:
 			l.reviewHeld(ctx, r, now)
 		default:
@@ -177,7 +189,9 @@ func (l *lookup) isAwaited(r *request) bool {
 	return slices.ContainsFunc(r.positions, func(i int) bool { return l.sources[i] == nil })
 }
 
-func (l *lookup) has(i int) bool { return l.sources[i] != nil }
+func (l *lookup) has(i int) bool { return i < len(l.sources) && l.sources[i] != nil }
+
+func (l *lookup) isDiscarded() bool { return l.discard != nil && l.discard.Load() }
 
 func (l *lookup) wants(i int) bool { return l.sources[i] == nil || l.sources[i].ageing }
 
@@ -185,7 +199,7 @@ func (l *lookup) wants(i int) bool { return l.sources[i] == nil || l.sources[i].
 // They are kept until a newer answer comes.
 func (l *lookup) renew(ctx context.Context) {
 	for _, r := range l.answered {
-		if r.ageing || !r.answer.validity.halfGone(r.sent) {
+		if r.ageing || !r.answer.validity.halfGone(r.sent) || ctx.Err() != nil {
 			continue
 		}
 		r.ageing = true
@@ -193,12 +207,16 @@ func (l *lookup) renew(ctx context.Context) {
 			l.send(ctx, request{positions: held, sent: time.Now(), asked: []*server{r.host()}, apart: r.apart})
 		}
 	}
-	l.answered = slices.DeleteFunc(l.answered, func(r *request) bool { return r.ageing && len(l.stillFrom(r)) == 0 })
+	l.answered = slices.DeleteFunc(l.answered, func(r *request) bool { return r.ageing && !l.hasAnyFrom(r) })
 }
 
 // stillFrom returns the positions that have a request's answer, and no later one.
 func (l *lookup) stillFrom(r *request) []int {
 	return slices.DeleteFunc(slices.Clone(r.positions), func(i int) bool { return l.sources[i] != r })
+}
+
+func (l *lookup) hasAnyFrom(r *request) bool {
+	return slices.ContainsFunc(r.positions, func(i int) bool { return l.sources[i] == r })
 }
 
 // ask sends each wanted row to the best of its hosts that an earlier request has not tried. It returns those that have none.
@@ -208,7 +226,10 @@ func (l *lookup) ask(ctx context.Context, positions []int, earlier *request) (un
 	shareOf := make([]int32, len(l.routes.holders))
 	var hosts []*server
 	var sizes []int
-	for _, i := range positions {
+	for done, i := range positions {
+		if endsPass(ctx, done) {
+			return nil
+		}
 		if !l.wants(i) {
 			continue
 		}
@@ -227,7 +248,10 @@ func (l *lookup) ask(ctx context.Context, positions []int, earlier *request) (un
 	for s, size := range sizes {
 		shares[s] = l.newList(size)
 	}
-	for _, i := range positions {
+	for done, i := range positions {
+		if endsPass(ctx, done) {
+			return nil
+		}
 		if l.wants(i) {
 			s := shareOf[l.partitions[i]] - 1
 			shares[s] = append(shares[s], i)
@@ -328,11 +352,11 @@ func provenOf(hosts []*server) []*server {
 // send makes as many calls as a request needs, which as a rule is one.
 func (l *lookup) send(ctx context.Context, whole request) {
 	whole.heft = l.rows.heft(whole.positions)
-	for rest := whole.positions; len(rest) > 0; {
+	if l.turns != nil {
+		l.turns.join(&whole)
+	}
+	for rest := whole.positions; len(rest) > 0 && (l.turns == nil || ctx.Err() == nil); {
 		fit := l.rows.fitInOneCall(rest)
-		if whole.turns == nil && fit < len(rest) {
-			whole.turns = semaphore.NewWeighted(callsInFlight)
-		}
 		part := whole
 		part.positions, rest = rest[:fit], rest[fit:]
 		l.waiting = append(l.waiting, &part)
@@ -340,11 +364,8 @@ func (l *lookup) send(ctx context.Context, whole request) {
 	}
 }
 
-// callsInFlight is how many of one request's calls a host has at a time. It would refuse more full ones as overload.
-const callsInFlight = 2
-
 // call makes one call of a request.
-func (l *lookup) call(ctx context.Context, r *request) {
+func (l *lookup) call(ctx context.Context, r *request, mayBeInline bool) {
 	if r.host().avoidUntil.Load() != nil {
 		r.host().avoid(r.sent)
 	}
@@ -367,7 +388,7 @@ func (l *lookup) call(ctx context.Context, r *request) {
 		return
 	}
 	r.call = beginCall(ctx, host.direct, host.connection, host.region, q)
-	if l.sendsInline && r.call.sendInline() {
+	if mayBeInline && r.call.sendInline() {
 		l.inline = append(l.inline, r)
 		return
 	}
@@ -392,7 +413,7 @@ func (s *server) lookUpAfresh(ctx context.Context, q question) (hostAnswer, erro
 // finish takes an answer's rows, unless another host was quicker with them.
 func (l *lookup) finish(ctx context.Context, r *request) {
 	now := time.Now()
-	l.noteLoad(r, now)
+	l.noteLoad(ctx, r, now)
 	l.stopWaiting(r)
 	l.noteState(r)
 	if r.err != nil {
@@ -417,8 +438,11 @@ func (l *lookup) finish(ctx context.Context, r *request) {
 	if !r.hedged && r.host().avoidUntil.Load() != nil {
 		r.host().avoidUntil.Store(nil)
 	}
+	if r.host().givenUp.Load() != nil {
+		r.host().givenUp.Store(nil)
+	}
 	l.rows.take(r.positions, r.answer, func(i int) bool {
-		if !l.wants(i) {
+		if !l.wants(i) || l.isDiscarded() {
 			return false
 		}
 		if l.sources[i] == nil {

@@ -28,8 +28,13 @@ func (l *lookup) callIfRoom(ctx context.Context, r *request, now time.Time) {
 		return
 	}
 	r.sent = now
-	r.dueAt = now.Add(l.patience(r, now))
-	l.call(ctx, r)
+	patience := l.patience(r, now)
+	shorter, onTrial := l.trialPatience(r)
+	if onTrial {
+		patience = min(patience, shorter)
+	}
+	r.dueAt = now.Add(patience)
+	l.call(ctx, r, l.sendsInline && !onTrial)
 }
 
 // reviewHeld sends a held request if there is room by now, or gives it up once half of its time is gone.
@@ -91,7 +96,7 @@ func isOverload(err error) bool {
 }
 
 // noteLoad records what the end of a call says of its host's load.
-func (l *lookup) noteLoad(r *request, now time.Time) {
+func (l *lookup) noteLoad(ctx context.Context, r *request, now time.Time) {
 	switch {
 	case r.err == nil:
 		r.host().load.noteAnswer(l.inGoodTime(r, now))
@@ -99,6 +104,7 @@ func (l *lookup) noteLoad(r *request, now time.Time) {
 		r.host().load.noteOverload(r.sent, now)
 	default:
 		l.noteTimeout(r, now)
+		l.noteGivenUp(ctx, r, now)
 	}
 }
 
@@ -119,14 +125,16 @@ func (l *lookup) stopWaiting(r *request) {
 }
 
 // abandon ends the calls that the lookup no longer waits for.
-func (l *lookup) abandon() {
+func (l *lookup) abandon(ctx context.Context) {
 	if l.background != nil {
 		l.endBackground()
 	}
 	for len(l.waiting) > 0 {
 		r := l.waiting[0]
 		if !r.held {
-			l.noteTimeout(r, time.Now())
+			now := time.Now()
+			l.noteTimeout(r, now)
+			l.noteGivenUp(ctx, r, now)
 		}
 		l.stopWaiting(r)
 	}

@@ -152,8 +152,8 @@ func TestACallIsSlowByItsOwnRowsAndNotByItsLookups(t *testing.T) {
 		ids[i] = uint64(i)
 	}
 	view, all, _ := reader.prepare([]Query{{"items", ids}})
-	l := newLookup(view, &reader.hedgeDelay, all)
-	defer l.abandon()
+	l := newLookup(t.Context(), view, &reader.hedgeDelay, all)
+	defer l.abandon(t.Context())
 	l.ask(t.Context(), all.positions(), &request{})
 	if len(l.waiting) != 4 || slices.ContainsFunc(l.waiting, func(r *request) bool { return r.dueAt.Sub(r.sent) != DefaultHedge }) {
 		t.Errorf("the first of %d calls is slow after %v", len(l.waiting), l.waiting[0].dueAt.Sub(l.waiting[0].sent))

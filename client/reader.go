@@ -140,9 +140,10 @@ func (r *Reader) Close() error {
 
 // SetHedge sets how long to wait for a host before also asking another.
 // A little above the usual 99th percentile is a good choice. While all hosts
-// are slow the Reader waits longer, so as not to add to their load.
+// are slow the Reader waits longer, so as not to add to their load. It waits
+// less for a host whose last call was cancelled, or ran out of time.
 func (r *Reader) SetHedge(after time.Duration) {
-	r.hedgeDelay.least.Store(int64(max(after, time.Millisecond)))
+	r.hedgeDelay.least.Store(int64(max(after, leastHedge)))
 }
 
 // Tables lists the cluster's tables.
@@ -175,7 +176,7 @@ func (r *Reader) LookupMany(ctx context.Context, queries []Query) ([]*Rows, erro
 	if err != nil {
 		return nil, err
 	}
-	l := newLookup(view, &r.hedgeDelay, all)
+	l := newLookup(ctx, view, &r.hedgeDelay, all)
 	defer l.release()
 	return all, r.run(ctx, l)
 }
@@ -197,7 +198,7 @@ func (r *Reader) lookupLayer(ctx context.Context, table string, id, version uint
 		return nil, nil, fmt.Errorf("table %q is not dense: use Lookup", table)
 	}
 	all[0].knownVersion = version
-	l := newLookup(view, &r.hedgeDelay, all)
+	l := newLookup(ctx, view, &r.hedgeDelay, all)
 	defer l.release()
 	l.except = except
 	if err := r.run(ctx, l); err != nil {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"iter"
 	"slices"
@@ -60,24 +61,30 @@ func (all results) count() (count int) {
 	return count
 }
 
-func (all results) positions() []int {
-	positions := make([]int, all.count())
+func (all results) positions() []int { return positionsUpTo(all.count()) }
+
+func positionsUpTo(count int) []int {
+	positions := make([]int, count)
 	for i := range positions {
 		positions[i] = i
 	}
 	return positions
 }
 
-// appendPartitions appends the partition of each position, in a cluster that has count of them.
-func (all results) appendPartitions(partitions []partition.ID, count int) []partition.ID {
-	partitions = slices.Grow(partitions, all.count())
+// findPartitions notes the partition of each position, in a cluster that has count of them. It reports whether it got to the end.
+func (all results) findPartitions(ctx context.Context, partitions []partition.ID, count int) bool {
+	position := 0
 	for _, rows := range all {
 		table := rows.Table.id()
 		for _, id := range rows.IDs {
-			partitions = append(partitions, partition.Of(table.Key(id), count))
+			if endsPass(ctx, position) {
+				return false
+			}
+			partitions[position] = partition.Of(table.Key(id), count)
+			position++
 		}
 	}
-	return partitions
+	return true
 }
 
 // queryPart is the positions of a list that lie in one query. Position i is row i-first of it.

@@ -31,6 +31,8 @@ type scenarioHost struct {
 	Copies               int
 	Doubted, OtherModel  bool
 	Fault                string
+	// room is how many more calls it takes at once, or nil for any number.
+	room *atomic.Int64
 }
 
 // farAway is how long a host that is "far" takes for each call, however many it has.
@@ -44,6 +46,12 @@ func scenarioPartition(table string, id uint64) uint32 {
 
 // answer gives each row its id as its value and its version.
 func (h scenarioHost) answer(ctx context.Context, request *freshetv1.LookupManyRequest, response *freshetv1.LookupManyResponse) error {
+	if h.room != nil {
+		defer h.room.Add(1)
+		if h.room.Add(-1) < 0 {
+			return status.Error(codes.ResourceExhausted, "overloaded")
+		}
+	}
 	switch h.Fault {
 	case "dead":
 		return status.Error(codes.Unavailable, h.Fault)

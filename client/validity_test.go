@@ -11,7 +11,7 @@ import (
 func TestALookupGivesUpRowsThatExpiredWhileItWaitedForOthers(t *testing.T) {
 	table := Table{Name: "items", Format: FP16, Dimension: 1}
 	rows := newRows(table, []uint64{1, 2})
-	l := newLookup(&routes{holders: make([][]*server, 1)}, &hedgeDelay{}, results{rows})
+	l := newLookup(t.Context(), &routes{holders: make([][]*server, 1)}, &hedgeDelay{}, results{rows})
 	for i, left := range []time.Duration{-time.Second, time.Hour} {
 		answer := hostAnswer{
 			LookupManyResponse: &freshetv1.LookupManyResponse{Values: []byte{1, 1}, Versions: make([]byte, 8), Found: []byte{1}, Host: "host"},

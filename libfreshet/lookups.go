@@ -9,7 +9,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/freshet/client"
@@ -33,6 +35,8 @@ type lookup struct {
 	into    client.Buffers
 	// validity is that of the rows, once the lookup has run.
 	validity client.Validity
+	// discard is set by freshet_cancel.
+	discard atomic.Bool
 	// refusal says why no host can be asked.
 	refusal error
 }
@@ -73,7 +77,7 @@ func newLookup(handle C.freshet_reader, first *C.freshet_query, count C.size_t, 
 	if buffers == nil || buffers.rows < rows || buffers.value_bytes < bytes {
 		return nil, invalid("the buffers are too short: give room for %d rows, and for %d bytes of values", rows, bytes)
 	}
-	l.into.Validity = &l.validity
+	l.into.Validity, l.into.Discard = &l.validity, &l.discard
 	var errs [4]error
 	l.into.Values, errs[0] = view[byte]("values", (*byte)(buffers.values), bytes, maxBytes)
 	l.into.Versions, errs[1] = view[uint64]("versions", buffers.versions, rows, maxRows)
@@ -108,12 +112,23 @@ func (l *lookup) handOver(outcome error) error {
 	if stale != nil {
 		l.withdrawRows()
 	}
+	if l.discard.Load() { // Some rows may still be marked.
+		return errCancelled
+	}
 	return cmp.Or(stale, outcome)
 }
 
+// withdrawRows goes in steps, so that a cancel need not wait for all of it.
 func (l *lookup) withdrawRows() {
-	clear(l.into.Found)
-	clear(l.into.Answered)
+	const step = 1 << 16
+	for _, column := range [][]bool{l.into.Found, l.into.Answered} {
+		for part := range slices.Chunk(column, step) {
+			if l.discard.Load() {
+				return
+			}
+			clear(part)
+		}
+	}
 }
 
 //export goLookup
@@ -163,7 +178,7 @@ func goStart(handle C.freshet_reader, queries *C.freshet_query, count C.size_t, 
 		go func() {
 			defer close(c.done)
 			defer cancel()
-			if c.err = guarded(func() error { return l.run(ctx) }); c.err != nil && ctx.Err() == context.Canceled {
+			if c.err = guarded(func() error { return l.run(ctx) }); c.err != nil && l.discard.Load() {
 				c.err = errCancelled
 			}
 		}()
@@ -210,6 +225,7 @@ func goCancel(handle C.freshet_call, failure *C.freshet_error) C.freshet_status 
 		if err != nil {
 			return err
 		}
+		c.discard.Store(true)
 		c.cancel()
 		<-c.done
 		c.end.Do(func() { c.err = errCancelled })
