@@ -1,6 +1,7 @@
 package client
 
 import (
+	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -21,11 +22,16 @@ const (
 // TLS returns the option that has a client use a folder from `freshet certs`. Each
 // new connection takes the files as they are then, so renewing them needs no restart.
 // The folder "" is for a cluster without TLS.
+//
+// It warns through log/slog if the certificate is about to end, or if the folder cannot be read again.
 func TLS(folder string) (grpc.DialOption, error) {
 	credentials, err := trust.Load(folder)
 	if err != nil {
 		return nil, err
 	}
+	credentials.Watch(func(folder string, trouble error) {
+		slog.Warn("freshet: this client will be unable to connect unless its certificate is renewed", "folder", folder, "trouble", trouble)
+	})
 	return credentials.DialOption(), nil
 }
 

@@ -58,7 +58,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A call that reads a replaced weight raises](replaced-weights.md)
 - [A call is traced from where it takes a weight](tracing-from-a-taking.md) (replaced)
 - [A copy of a model has a lifetime](a-copy-has-a-lifetime.md)
-- [The Go reader as a C library](a-c-library.md), which [waits to be called](a-library-that-waits-to-be-called.md)
+- [The Go reader as a C library](a-c-library.md), which [waits to be called](a-library-that-waits-to-be-called.md) and keeps [threads in reserve](threads-in-reserve.md)
 - [The order of a publisher's batches](the-order-of-a-publishers-batches.md)
 - [A cache outside the model is judged where it is read](caches-outside-the-model.md)
 - [Calls are traced, and not captured](capture-or-trace.md)

@@ -102,7 +102,7 @@ freshet_status freshet_start(freshet_reader reader, const freshet_query *queries
  * may have passed the staleness bound by now, it returns FRESHET_UNAVAILABLE. */
 freshet_status freshet_wait(freshet_call call, uint32_t wait_ms, freshet_error *error);
 
-/* It returns within about 5 ms. A freshet_wait on another thread returns too. */
+/* It returns within about 5 ms, and leaves the columns in any state. A freshet_wait on another thread returns too. */
 freshet_status freshet_cancel(freshet_call call, freshet_error *error);
 
 /* Turns whole rows into floats. weight_count must be the number of their weights. */

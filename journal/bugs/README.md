@@ -560,6 +560,12 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1302: [Towers kept a bound that had been lowered](1302-towers-keep-a-lowered-bound.md)
 - 1303: [Linking `libfreshet` let a blocked signal kill the ranker](1303-linking-the-library-harms-the-ranker.md)
 - 1304: [Starting Java's profiler crashed a Java ranker, and so did SIGPIPE at its default](1304-a-profiler-crashes-the-ranker.md)
+- 1305: [A ranker at its limit on threads aborted](1305-ranker-aborts-at-its-thread-limit.md)
+- 1306: [A client that had changed its working folder never saw a renewed certificate](1306-client-misses-a-renewed-certificate.md)
+- 1307: [A Python reader took all of its process's descriptors](1307-reader-takes-all-descriptors.md)
+- 1308: [A large lookup failed when one of two copies died](1308-large-lookup-fails-beside-a-copy.md)
+- 1309: [A reader with little time kept using a stalled host](1309-reader-keeps-a-stalled-host.md)
+- 1311: [Cancelling a large lookup took up to a second](1311-cancel-takes-a-second.md)
 - 1420: [A C or Go ranker followed a release that had an extra table](1420-c-ranker-follows-an-extra-table.md)
 - 1421: [A restart without a checkpoint replaced the live model, if no trained row was in the sample](1421-trained-rows-outside-the-sample.md)
 - 1423: [A persistent buffer of integers outside the towers was served untrained](1423-integer-buffer-outside-a-tower.md)
@@ -604,6 +610,8 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1288: [A full origin stopped a table's ttl, and releases could take the live trainer's room](1288-full-origin-stops-the-ttl.md)
 - 1289: [With one slow disk and one dead node, no election ended](1289-no-election-on-a-slow-disk.md)
 - 1305: [A ranker at its limit on threads aborts](1305-ranker-aborts-at-its-thread-limit.md) (open)
+- 1285: [An origin node has no stop before its memory limit, and cannot start on a full disk](1285-origin-node-has-no-stop.md) (open)
+- 1286: [A loop of restarts uses up the descriptors, and a panic hangs behind a stalled log](1286-restart-loop-uses-up-descriptors.md) (open)
 - 1292: [With uneven groups, ids were refused from 59% of the capacity](1292-uneven-groups-fill-early.md)
 - 1293: [Refused ids made auto round on an idle link](1293-refused-ids-count-as-load.md)
 - 1401: [New relays never took over from lost ones, on a thin link with a short target](1401-pings-silence-a-new-relay.md)

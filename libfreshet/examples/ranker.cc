@@ -1,4 +1,5 @@
 // A ranker for this PyTorch model. Each line of input has a user and then some items, and gets a release and a score.
+// On SIGTERM it answers the requests that have come, and then ends.
 //
 //     users = nn.Embedding(1000, 8)                   # in a table of fp32
 //     items = nn.EmbeddingBag(1000, 8, mode="sum")    # in a table of fp16
@@ -8,6 +9,9 @@
 //     ./ranker RELAYS [CERTIFICATES]
 
 #include <freshet.h>
+#include <poll.h>
+#include <signal.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -136,10 +140,40 @@ std::string Answer(const Model& model, const std::string& request) {
   }
 }
 
+// SIGTERM is blocked, so it stays pending.
+bool IsToldToStop() {
+  sigset_t pending;
+  return sigpending(&pending) == 0 && sigismember(&pending, SIGTERM);
+}
+
+// Gives each line of input to serve, until the input ends, or SIGTERM has come and no more is waiting.
+template <typename Serve>
+void ForEachRequest(Serve serve) {
+  std::string unread;
+  for (std::array<char, 4096> buffer;;) {
+    const bool stopping = IsToldToStop();
+    pollfd input = {STDIN_FILENO, POLLIN, 0};
+    if (poll(&input, 1, stopping ? 0 : 100) <= 0) {
+      if (stopping) return;
+      continue;
+    }
+    const ssize_t count = read(STDIN_FILENO, buffer.data(), buffer.size());
+    if (count <= 0) break;
+    unread.append(buffer.data(), count);
+    for (size_t end; (end = unread.find('\n')) != std::string::npos; unread.erase(0, end + 1)) serve(unread.substr(0, end));
+  }
+  if (!unread.empty()) serve(unread);
+}
+
 }  // namespace
 
 int main(int count, char** arguments) try {
   if (count < 2 || count > 3) throw std::runtime_error("usage: ranker RELAYS [CERTIFICATES]");
+  sigset_t stop_signal;
+  sigemptyset(&stop_signal);
+  sigaddset(&stop_signal, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &stop_signal, nullptr);
+
   const freshet_options options = {arguments[1], arguments[2], nullptr, nullptr};
   Reader region;
   Call(freshet_open, &options, kTimeoutMs, &region.handle);
@@ -147,9 +181,7 @@ int main(int count, char** arguments) try {
 
   std::promise<void> stop;
   auto refresher = std::async(std::launch::async, KeepFresh, &serving, stop.get_future());
-  for (std::string request; std::getline(std::cin, request);) {
-    std::cout << Answer(*std::atomic_load(&serving), request) << std::endl;
-  }
+  ForEachRequest([&](const std::string& request) { std::cout << Answer(*std::atomic_load(&serving), request) << std::endl; });
   stop.set_value();
 } catch (const std::runtime_error& error) {
   std::cerr << error.what() << std::endl;

@@ -78,35 +78,42 @@ static void give_signal_stack(void) {
   pthread_setspecific(signal_stack, memory);
 }
 
-// Go's threads inherit the signal mask and the floating-point settings of the thread that loads it. With all signals
-// blocked, the kernel gives them none that the program waits for.
-static void *open_go_part(void) {
+// If it fails, as for want of a descriptor or a thread, the next call tries again.
+static freshet_status start_go_part(freshet_error *error) {
   char path[PATH_MAX + sizeof GO_PART];
   snprintf(path, sizeof path, "%s/%s", folder, GO_PART);
+  void *part = dlopen(path, RTLD_NOW | RTLD_LOCAL);
+  int (*begin)(void);
+#define LACKS(name, symbol) || (go.name = dlsym(part, #symbol)) == NULL
+  if (part == NULL FUNCTIONS(LACKS) || (begin = dlsym(part, "goBegin")) == NULL) {
+    return fail(FRESHET_INTERNAL, error, "keep " GO_PART " in the folder of libfreshet: ", dlerror());
+  }
+  if (pthread_key_create(&signal_stack, free_signal_stack) != 0) {
+    return fail(FRESHET_INTERNAL, error, "the process has no key left for thread-specific data", "");
+  }
+  int failure = begin();
+  if (failure != 0) {
+    pthread_key_delete(signal_stack);
+    return fail(FRESHET_UNAVAILABLE, error, "libfreshet cannot start its threads: raise the limit, or try again: ",
+                strerror(failure));
+  }
+  state = LOADED;
+  return FRESHET_OK;
+}
+
+// Go's threads inherit the signal mask and the floating-point settings of the thread that loads it. With all signals
+// blocked, the kernel gives them none that the program waits for.
+static freshet_status load_locked(freshet_error *error) {
   sigset_t all, callers_mask;
   fenv_t callers_settings;
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, &callers_mask);
   fegetenv(&callers_settings);
   fesetenv(FE_DFL_ENV);
-  void *part = dlopen(path, RTLD_NOW | RTLD_LOCAL);
+  freshet_status status = start_go_part(error);
   fesetenv(&callers_settings);
   pthread_sigmask(SIG_SETMASK, &callers_mask, NULL);
-  return part;
-}
-
-// If it fails, as for want of a descriptor, the next call tries again.
-static freshet_status load_locked(freshet_error *error) {
-  void *part = open_go_part();
-#define LACKS(name, symbol) || (go.name = dlsym(part, #symbol)) == NULL
-  if (part == NULL FUNCTIONS(LACKS)) {
-    return fail(FRESHET_INTERNAL, error, "keep " GO_PART " in the folder of libfreshet: ", dlerror());
-  }
-  if (pthread_key_create(&signal_stack, free_signal_stack) != 0) {
-    return fail(FRESHET_INTERNAL, error, "the process has no key left for thread-specific data", "");
-  }
-  state = LOADED;
-  return FRESHET_OK;
+  return status;
 }
 
 static freshet_status load(freshet_error *error) {

@@ -86,14 +86,17 @@ func (p *Pool) Grow(table string) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.dialling || p.open >= mostConnections {
+	if p.dialling || p.open >= mostConnections || !takeDescriptor(p.open) {
 		return
 	}
 	p.dialling = true
 	go func() {
 		c, err := p.dial(table)
 		if err != nil {
+			giveDescriptorBack()
 			time.Sleep(dialRest)
+		} else {
+			context.AfterFunc(c.life, giveDescriptorBack)
 		}
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -163,7 +166,7 @@ func (p *Pool) dial(table string) (*connection, error) {
 	socket = rawio.Wrap(socket)
 	life, end := context.WithCancel(p.life)
 	context.AfterFunc(life, func() { _ = socket.Close() })
-	c := &connection{Conn: buffered{socket, bufio.NewReaderSize(socket, readAhead)}, close: end}
+	c := &connection{Conn: buffered{socket, bufio.NewReaderSize(socket, readAhead)}, life: life, close: end}
 	if err := p.greet(life, c, table); err != nil {
 		c.close()
 		return nil, err
@@ -180,6 +183,8 @@ func (b buffered) Read(into []byte) (int, error) { return b.reader.Read(into) }
 
 type connection struct {
 	net.Conn
+	// life ends with close, or with the pool.
+	life  context.Context
 	close func()
 	// frame is the last request, kept for its memory.
 	frame []byte

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -58,11 +59,28 @@ func Load(folder string) (*Credentials, error) {
 	if folder == "" || folder == Off {
 		return nil, nil
 	}
+	folder, err := absolute(folder)
+	if err != nil {
+		return nil, err
+	}
 	first, err := read(folder)
 	if err != nil {
 		return nil, err
 	}
 	return &Credentials{Identity: first.identity, folder: folder, reading: first, readAt: time.Now()}, nil
+}
+
+// absolute keeps a folder apart from the working folder, which the program may change. Links in it are still followed at each reading.
+// filepath.Abs would begin with $PWD, which may have links of its own, so that ".." would lead elsewhere.
+func absolute(folder string) (string, error) {
+	if filepath.IsAbs(folder) {
+		return folder, nil
+	}
+	working, err := syscall.Getwd()
+	if err != nil {
+		return "", fmt.Errorf("%s is in the working folder, which cannot be found: %w: give an absolute path", folder, err)
+	}
+	return filepath.Join(working, folder), nil
 }
 
 func read(folder string) (*reading, error) {
@@ -138,10 +156,15 @@ func (c *Credentials) Trouble() error {
 		return nil
 	}
 	r, refusal := c.current()
-	if end := slices.MinFunc([]time.Time{r.own.Leaf.NotAfter, r.authorityEnd}, time.Time.Compare); time.Until(end) < warnBefore {
-		return errors.Join(fmt.Errorf("its certificate ends on %s: renew it with `freshet certs`", end.Format(time.DateOnly)), refusal)
+	return errors.Join(r.endsWithin(warnBefore), refusal)
+}
+
+// endsWithin returns an error if the certificate or its authority does.
+func (r *reading) endsWithin(margin time.Duration) error {
+	if end := slices.MinFunc([]time.Time{r.own.Leaf.NotAfter, r.authorityEnd}, time.Time.Compare); time.Until(end) < margin {
+		return fmt.Errorf("its certificate ends on %s: renew it with `freshet certs`", end.Format(time.DateOnly))
 	}
-	return refusal
+	return nil
 }
 
 // Allow returns an error unless these are credentials for the given node.

@@ -6,6 +6,8 @@ So gRPC alone deals with bursts, and with a host that is down, distrusted or in 
 
 import collections
 import contextlib
+import math
+import resource
 import secrets
 import select
 import socket
@@ -13,6 +15,7 @@ import ssl
 import struct
 import threading
 import time
+import weakref
 
 import numpy as np
 from google.protobuf.message import DecodeError
@@ -34,6 +37,10 @@ _REFUSED = 2**32 - 1
 _MAX_ANSWER_BYTES = 96 << 20
 #: For one reader and one host.
 _MOST_CONNECTIONS = 16
+#: The direct connections of all a process's readers may have this share of its descriptors. gRPC has one for each host.
+_SHARE_OF_DESCRIPTORS = 0.25
+#: What takes that share: those connections, and the pools that are dialling one.
+_descriptors: "weakref.WeakSet[socket.socket | Pool]" = weakref.WeakSet()
 #: Bounds a dial or a call. After a cut, TCP would not try again for up to two minutes.
 TIMEOUT = 5.0
 #: Follows a dial that failed.
@@ -188,6 +195,7 @@ class Pool:
     def give_back(self, connection: socket.socket, *, usable: bool) -> None:
         if not usable:
             self._open.discard(connection)
+            _descriptors.discard(connection)
             connection.close()
             return
         self._idle.append(connection)
@@ -196,10 +204,13 @@ class Pool:
 
     def grow(self, table: str) -> None:
         """Adds a connection in the background, if there is room. The host has just answered for the table."""
-        if len(self._open) < _MOST_CONNECTIONS and time.monotonic() >= self._next_dial:
+        if time.monotonic() >= self._next_dial and _has_room(len(self._open)):
             self._next_dial = time.monotonic() + _DIAL_REST
-            with contextlib.suppress(RuntimeError):  # No thread can start while Python exits.
+            _descriptors.add(self)
+            try:
                 threading.Thread(target=self._dial, args=[table], name="freshet-dial", daemon=True).start()
+            except RuntimeError:  # No thread can start while Python exits.
+                _descriptors.discard(self)
 
     def _frame(self, request: LookupManyRequest) -> bytes:
         cluster, message = self._pin.id.encode(), request.SerializeToString()
@@ -209,8 +220,11 @@ class Pool:
         """Ends with a lookup of no rows: if the caller's clock is fast, a connection's first call waits for a proof."""
         try:
             connection = self._connect()
+            _descriptors.add(connection)
         except (OSError, ValueError):
             return
+        finally:
+            _descriptors.discard(self)
         self._open.add(connection)
         empty = LookupManyRequest(tables=[table], counts=[0])
         set_caller_clocks(empty)
@@ -229,6 +243,13 @@ class Pool:
             connection = context.wrap_socket(connection, server_hostname=self._pin.server_name("host"))
         connection.setblocking(False)
         return connection
+
+
+def _has_room(connections: int) -> bool:
+    """Whether a pool with so many may have another. The more it has, the more of the share it must leave to others."""
+    limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    share = math.inf if limit == resource.RLIM_INFINITY else limit * _SHARE_OF_DESCRIPTORS
+    return connections < _MOST_CONNECTIONS and len(_descriptors) < share * (1 - connections / (2 * _MOST_CONNECTIONS))
 
 
 def _keep_alive(connection: socket.socket) -> None:

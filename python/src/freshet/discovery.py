@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from freshet.credentials import Credentials
 from freshet.direct import Pool
 from freshet.errors import FreshetError
+from freshet.given_up import GivenUp
 from freshet.host_load import HostLoad
 from freshet.interrupts import close_or_abandon
 from freshet.node import ClusterPin, Node, describe
@@ -38,6 +39,8 @@ _HINTS_OF_A_HOST = 4
 #: How many hosts are asked which release is live, while no relay can tell, and the pause between two rounds.
 _HOSTS_ASKED_FOR_RELEASES = 8
 _RELEASES_REST = 0.25
+#: How long a host that failed or stalled is asked last. Then one lookup tries it, and the rest follow if it answers.
+_AVOID_FOR = 1.0
 
 _T = TypeVar("_T")
 
@@ -57,6 +60,7 @@ class Host:
     ready: bool = False  # by a relay's latest word
     avoid_until: float = 0  # set after it failed or stalled; zero once it has answered in time
     refusal: Refusal | None = None  # its latest
+    given_up: GivenUp | None = None  # set while it is on trial
     #: Either shows that it is more than a listing, which any host can make up.
     answered: bool = False
     is_relay: bool = False
@@ -70,6 +74,13 @@ class Host:
         if self.direct:
             self.direct.close()
         self.node.close()
+
+    def avoid(self, now: float) -> None:
+        self.avoid_until = now + _AVOID_FOR
+
+    def note_given_up(self, waited: float) -> None:
+        self.given_up = given_up = GivenUp(time.monotonic(), waited)
+        self.avoid(given_up.at)
 
     def is_silent(self) -> bool:
         refusal = self.refusal

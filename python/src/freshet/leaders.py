@@ -198,6 +198,7 @@ class Leaders:
 
     def _drop_silent(self) -> None:
         while not self._closed.wait(SILENCE / 8):
+            self._credentials.watch()  # Connections that last would never have them read again.
             with self._changed:
                 for watch in self._watches.values():
                     silent_for = time.monotonic() - watch.heard

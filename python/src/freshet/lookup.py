@@ -1,5 +1,6 @@
 """Splits one lookup over a region's hosts, and moves to another copy when one is down, slow or not ready."""
 
+import asyncio
 import math
 import random
 import time
@@ -32,8 +33,6 @@ _MAX_COPIES = 4
 _PROVEN_COPIES = 2
 #: How many tries do not count, if each finds a host out of reach that was not known to be. They load nobody.
 _MOST_FOUND_DEAD = 16
-#: How long a host that failed or stalled is asked last. Then one lookup tries it, and the rest follow if it answers.
-_AVOID_FOR = 1.0
 #: A request that found its host full looks again after as long as it has waited, within these bounds.
 #: So room goes mostly to the newest, whose callers can still use an answer.
 _LEAST_HOLD, _MOST_HOLD = 0.002, 0.02
@@ -185,6 +184,10 @@ class Lookup:
             self.failures.append(error)
             for call, request in self._waiting.items():
                 self._note_timeout(call, request)
+        except asyncio.CancelledError:
+            for request in self._waiting.values():
+                self._note_given_up(request, timed_out=False)
+            raise
         finally:
             self._end()
 
@@ -313,6 +316,14 @@ class Lookup:
         now = time.monotonic()
         if now >= self._deadline >= request.sent + FAIR_WAIT:
             request.asked[-1].load.note_overload(call, request.sent, now)
+        if now >= self._deadline:
+            self._note_given_up(request, timed_out=True)
+
+    def _note_given_up(self, request: _Request, *, timed_out: bool) -> None:
+        """A call that has had less time than is usual says nothing of its host, unless it has had all the timeout."""
+        waited = (time.monotonic() - request.sent) / self._heft(request)
+        if waited > self._hedge_delay.usual or (timed_out and len(request.asked) == 1):
+            request.asked[-1].note_given_up(waited)
 
     def _ask(self, positions: Positions, holders: tuple[Host, ...], before: tuple[Host, ...], apart: bool) -> bool:
         """Returns whether there was a host to ask."""
@@ -347,9 +358,12 @@ class Lookup:
             return
         request.sent, request.sent_by_wall = now, time.time()
         request.was_silent = host.is_silent()
-        request.slow_at = request.sent + self._patience(request)
+        request.slow_at = now + self._patience(request)
+        if given_up := host.given_up:
+            trial = given_up.patience(self._hedge_delay.usual, self._heft(request), now)
+            request.slow_at = min(request.slow_at, now + trial)
         if host.avoid_until:
-            host.avoid_until = time.monotonic() + _AVOID_FOR
+            host.avoid(now)
         node = host.node
         if host in before:
             node = sheltered(node.redial)
@@ -444,7 +458,7 @@ class Lookup:
                 self._note_timeout(call, request)
         else:
             host.load.note_answer(in_good_time=self._in_good_time(request, now))
-            host.answered = True
+            host.answered, host.given_up = True, None
             if isinstance(call, DirectCall):
                 call.recycle()
             elif host.direct:
@@ -476,7 +490,7 @@ class Lookup:
         """Asks another host for the rows of a request that failed or is slow."""
         if not request.hedged:
             request.hedged = True
-            request.asked[-1].avoid_until = time.monotonic() + _AVOID_FOR
+            request.asked[-1].avoid(time.monotonic())
             if not self._answered(request):
                 request.unplaced = not self._ask(request.positions, request.holders, request.asked, request.apart)
 

@@ -83,7 +83,7 @@ class Publisher:
         self._places: list[Place] = []
         # tls gains authentication and encryption. It is off by default only because it needs certificates. Give it,
         # or set FRESHET_TLS, whenever the nodes have theirs. For what it costs, see journal/tls-within-the-budget.md.
-        self._tls, self._credentials = tls, Credentials(tls)
+        self._credentials = Credentials(tls)
         self._pin = ClusterPin()
         self._names = Names()
         description = self._describe(shuffled(list_addresses(origins)), head_start=_NEXT_NODE_AFTER)
@@ -299,7 +299,8 @@ class Publisher:
 
     def _open_another(self, writer: str) -> "Publisher":
         """Its timeout is never None, since closing this publisher does not end its calls."""
-        another = Publisher(self._leaders.addresses(), writer, tls=self._tls, timeout=self.timeout or 60)
+        tls = self._credentials.folder or "off"
+        another = Publisher(self._leaders.addresses(), writer, tls=tls, timeout=self.timeout or 60)
         another._began_live = self._began_live
         return another
 

@@ -12,6 +12,7 @@ from freshet.arrays import Array, Ids, as_ids
 from freshet.credentials import Credentials, Folder
 from freshet.discovery import Discovery
 from freshet.errors import FreshetError
+from freshet.given_up import LEAST_HEDGE
 from freshet.inbox import Inbox, LoopInbox, ThreadInbox, run_blocking
 from freshet.interrupts import Event, close_or_abandon
 from freshet.lookup import HedgeDelay, Lookup
@@ -56,7 +57,7 @@ class Reader:
             "hedge": hedge,
         }
         self._owner = Owner()
-        self._hedge_delay = HedgeDelay(least=max(hedge, 0.001))
+        self._hedge_delay = HedgeDelay(least=max(hedge, LEAST_HEDGE))
         # tls gains authentication and encryption. It is off by default only because it needs certificates. Give it,
         # or set FRESHET_TLS, whenever the nodes have theirs. For what it costs, see journal/tls-within-the-budget.md.
         self._discovery = Discovery(list_addresses(relays), Credentials(tls))
@@ -183,7 +184,8 @@ class Reader:
         asked, routes = self._check(ids), self._routes
         small = SmallLookup(asked, routes, inbox)
         try:
-            tables = await small.run(small.sent + min(self._hedge_delay.wait(1), self.timeout), self.timeout)
+            until = small.sent + min(self._hedge_delay.wait(1), self.timeout)
+            tables = await small.run(until, self.timeout, self._hedge_delay.usual)
             if tables is not None:
                 self._hedge_delay.learn(time.monotonic() - small.sent, 1)
                 return {name: tables[table.name] for name, (table, _) in zip(ids, asked, strict=True)}

@@ -4,6 +4,7 @@ A call of NumPy costs as much as several rows do in plain Python, and a Lookup m
 So this uses lists and bytes. It deals with no failure: whatever else happens, a Lookup takes over its calls.
 """
 
+import asyncio
 import math
 import random
 import struct
@@ -58,13 +59,20 @@ class SmallLookup:
         self._rows: dict[int, tuple[memoryview, int, bool]] = {}
         self._good_for = float("inf")
 
-    async def run(self, until: float, timeout: float) -> dict[str, Rows] | None:
-        """Returns the rows by table, or None if a Lookup must take over. The inbox then has all the calls."""
+    async def run(self, until: float, timeout: float, usual: float) -> dict[str, Rows] | None:
+        """Returns the rows by table, or None if a Lookup must take over. The inbox then has all the calls.
+
+        If it is cancelled after more than the usual seconds, that counts against the hosts that have not answered.
+        """
         if not self._suits or not self._send(timeout):
             return None
         over: list[DirectCall] = []
         while len(over) < len(self.calls):
-            call = await self._inbox.get(max(until - time.monotonic(), 0))
+            try:
+                call = await self._inbox.get(max(until - time.monotonic(), 0))
+            except asyncio.CancelledError:
+                self._note_given_up(usual)
+                raise
             if not isinstance(call, DirectCall):
                 break
             over.append(call)
@@ -83,6 +91,12 @@ class SmallLookup:
         self._inbox.forget_calls()
         for call in self.calls:
             call.cancel()
+
+    def _note_given_up(self, usual: float) -> None:
+        if (waited := time.monotonic() - self.sent) > usual:
+            for call, share in self.calls.items():
+                if call.answer is None:
+                    share.host.note_given_up(waited)
 
     def _send(self, timeout: float) -> bool:
         """Returns whether every row has been asked for."""

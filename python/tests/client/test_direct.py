@@ -1,13 +1,17 @@
 """Lookups that bypass gRPC."""
 
+import resource
 import socket
+import weakref
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from freshet import Publisher, Reader, UnansweredError
+from freshet import Publisher, Reader, UnansweredError, direct
 from freshet.direct import DirectCall
 from freshet.local import Cluster
+from freshet.node import ClusterPin
 
 
 @pytest.mark.parametrize("tls", [True, False])
@@ -49,3 +53,30 @@ def test_direct_calls_answer_refuse_and_break(tls, eventually, monkeypatch):
         reader._discovery._pin.id = "ab" * 16
         with pytest.raises(UnansweredError, match="cluster"):
             reader.lookup("users", [1])
+
+
+def test_a_full_region_takes_a_quarter_of_the_descriptors_and_gives_them_back(monkeypatch):
+    """internal/network/direct/descriptors_test.go has the same test."""
+    monkeypatch.setattr(direct, "_descriptors", weakref.WeakSet())
+    monkeypatch.setattr(direct, "_DIAL_REST", 0)
+    monkeypatch.setattr(resource, "getrlimit", lambda _: (1024, 1024))
+    monkeypatch.setattr(direct.Pool, "_connect", lambda _: socket.socket())
+    monkeypatch.setattr(direct, "advance_any", lambda calls, _: [call._release(usable=True) for call in calls])
+    monkeypatch.setattr(
+        direct,
+        "threading",
+        SimpleNamespace(Thread=lambda target, args, **_: SimpleNamespace(start=lambda: target(*args))),
+    )
+
+    def connections_of(hosts):
+        pools = [direct.Pool("stand-in", None, ClusterPin()) for _ in range(hosts)]
+        for pool in 20 * pools:
+            pool.grow("users")
+        counts = [len(pool._idle) for pool in pools]
+        for pool in pools:
+            pool.close()
+        return counts
+
+    assert sum(connections_of(456)) == 256
+    assert set(connections_of(72)) == {3, 4}
+    assert connections_of(4) == [16] * 4

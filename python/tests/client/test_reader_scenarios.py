@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import math
 import socket
 import struct
 import threading
@@ -218,3 +219,30 @@ def test_a_limit_halves_once_for_calls_that_fail_together_and_then_recovers():
     for _ in range(21):
         load.note_answer(in_good_time=True)
     assert (int(load.limit(1)), load.spareness(1)) == (10, Spareness.ROOM_SPARE)
+
+
+@pytest.mark.parametrize("way", ["timeout", "cancel", "cancel-small"])
+def test_a_reader_whose_callers_give_up_before_the_hedge_leaves_a_stalled_host(reader_of, way):
+    """client/given_up_test.go has the same test."""
+    reader, _ = reader_of({"fault": "stalled"}, {}, hedge=3600, timeout=60)
+    stalled, healthy = sorted(reader._routes.hosts(), key=lambda host: not host.node.fault)
+    if way == "cancel-small":
+        stalled.direct = connect_directly(stalled.node)
+    healthy.avoid_until = math.inf  # So the stalled one is asked first.
+    reader.timeout = 0.004 if way == "timeout" else 60
+    with pytest.raises((UnansweredError, TimeoutError)):
+        asyncio.run(asyncio.wait_for(reader.lookup_async("items", [1]), None if way == "timeout" else 0.2))
+    assert stalled.avoid_until > 0
+
+    stalled.avoid_until, healthy.avoid_until, reader.timeout = 1e-9, math.inf, 10  # Its rest is over.
+    assert reader.lookup("items", [1]).answered.all()
+    stalled.node.fault, stalled.avoid_until, healthy.avoid_until = None, 1e-9, math.inf
+    assert reader.lookup("items", [1]).answered.all()
+    assert (stalled.given_up, stalled.avoid_until) == (None, 0)
+    stalled.close()
+
+
+@pytest.mark.parametrize("fault", ["dead", "stalled"])
+def test_a_lookup_of_many_calls_moves_to_another_copy(reader_of, fault):
+    reader, _ = reader_of({"fault": fault}, {"doubted": True}, timeout=60, hedge=0.001)
+    assert reader.lookup("items", np.arange(200_000)).answered.all()

@@ -1,10 +1,13 @@
 import shutil
 import subprocess
+import time
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from freshet import FreshetError, Publisher, Reader
+from freshet.credentials import Credentials
 from freshet.local import Cluster
 
 IDS = np.arange(100)
@@ -74,3 +77,43 @@ def test_an_empty_folder_does_not_switch_tls_off(cluster, monkeypatch):
         Reader(cluster.relay_addresses)
     with pytest.raises(ValueError, match="tls is empty"):
         Publisher(cluster.origin_addresses, "trainer", tls="")
+
+
+def test_a_client_that_changes_its_working_folder_takes_up_renewed_files(cluster, monkeypatch, tmp_path):
+    shutil.copytree(cluster.credentials("trainer"), tmp_path / "trainer")
+    monkeypatch.chdir(tmp_path)
+    with Publisher(cluster.origin_addresses, "trainer", tls="trainer") as publisher:
+        monkeypatch.chdir("/")
+        publisher._open_another("another").close()
+        first = publisher._credentials.current()
+        shutil.copytree(cluster.credentials("reader"), tmp_path / "trainer", dirs_exist_ok=True)
+        assert publisher._credentials.current() is not first
+
+
+@pytest.mark.parametrize("role", ["reader", "trainer"])
+def test_an_idle_client_warns_of_a_folder_that_it_cannot_read_again(role, cluster, eventually, monkeypatch, caplog):
+    monkeypatch.setattr("freshet.certificate_trouble._LOOK_EVERY", 0)
+    monkeypatch.setattr("freshet.reader._REFRESH_EVERY", 0)
+    folder = shutil.copytree(cluster.credentials(role), cluster.folder / f"copy-of-{role}")
+    with (
+        Reader(cluster.relay_addresses, tls=folder)
+        if role == "reader"
+        else Publisher(cluster.origin_addresses, "idle", tls=folder)
+    ):
+        assert not caplog.text
+        shutil.rmtree(folder)
+        eventually(lambda: "cannot be read again" in caplog.text)
+
+
+@pytest.mark.parametrize(("days", "quiet_until", "warns_at"), [(365, 350, 352), (3, 2.4, 2.6)])
+def test_a_client_warns_once_before_its_certificate_ends(
+    cluster, days, quiet_until, warns_at, tmp_path, monkeypatch, caplog
+):
+    subprocess.run(["freshet", "certs", "--config", cluster.config, "--out", tmp_path, "--days", str(days)], check=True)
+    credentials, made = Credentials(tmp_path / "reader"), time.time()
+    for day, warnings in (quiet_until, 0), (warns_at, 1), (warns_at, 1):
+        clocks = SimpleNamespace(time=lambda day=day: made + 86400 * day, monotonic=time.monotonic)
+        monkeypatch.setattr("freshet.certificate_trouble.time", clocks)
+        monkeypatch.setattr("freshet.certificate_trouble._LOOK_EVERY", 0)
+        credentials.watch()
+        assert caplog.text.count("its certificate ends on") == warnings

@@ -338,7 +338,9 @@ static void blocks_all_signals(void) {
 
 /* No limit on threads binds root, so root becomes another user, and keeps only its right to the test's files. */
 static void forbid_threads(void) {
-  CHECK(!setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0}) && !setrlimit(RLIMIT_NPROC, &(struct rlimit){0, 0}));
+  struct rlimit limit;
+  CHECK(!setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0}) && !getrlimit(RLIMIT_NPROC, &limit));
+  CHECK(!setrlimit(RLIMIT_NPROC, &(struct rlimit){0, limit.rlim_max}));
   if (geteuid() == 0) {
     if (setresuid(65534, 65534, 0)) exit(CANNOT_RUN_HERE);
     setfsuid(0);
@@ -347,10 +349,13 @@ static void forbid_threads(void) {
   if (!pthread_create(&other, NULL, decode_one, NULL)) exit(CANNOT_RUN_HERE);
 }
 
-/* In this check and the next, a call may fail in any way, as long as it returns. */
 static void opens_with_no_thread_to_spare(void) {
+  struct rlimit limit;
+  CHECK(!getrlimit(RLIMIT_NPROC, &limit));
   forbid_threads();
-  freshet_open(&options, 1000, &reader, &error);
+  EXPECT(UNAVAILABLE, freshet_open(&options, 1000, &reader, &error));
+  CHECK(strstr(error.message, "cannot start its threads") && !setrlimit(RLIMIT_NPROC, &limit));
+  open_and_look_up();
 }
 
 static pthread_barrier_t threads_forbidden;
@@ -359,7 +364,8 @@ static void *look_up_with_no_thread_to_spare(void *unused) {
   pthread_barrier_wait(&threads_forbidden);
   columns c;
   freshet_buffers b = buffers_of(&c);
-  for (int i = 0; i < 20; i++) freshet_lookup(reader, &users, 1, &b, 1000, &error);
+  for (int i = 0; i < 20; i++) EXPECT(OK, freshet_lookup(reader, &users, 1, &b, WAIT, &error));
+  check_rows(&c);
   return unused;
 }
 

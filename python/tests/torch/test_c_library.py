@@ -133,16 +133,12 @@ def test_the_library_neither_hangs_nor_crashes_a_program_that(check, name):
     subprocess.run(check(name), check=True)
 
 
-@pytest.mark.xfail(strict=True, raises=ChildProcessError, reason="the Go runtime aborts if it cannot start a thread")
-def test_a_program_at_its_limit_on_threads_gets_rows_or_an_error(check):
-    """Whether an open reader needs another thread is a matter of timing. A first call always does."""
-    for name in "serves_with_no_thread_to_spare", "opens_with_no_thread_to_spare":
-        ended = subprocess.run(check(name), capture_output=True, text=True, timeout=120)
-        if ended.returncode == 77:
-            pytest.skip("this machine enforces no limit on threads")
-        if "pthread_create failed" in ended.stderr:
-            raise ChildProcessError(f"a program that {name} was aborted")
-        assert ended.returncode == 0, ended.stderr
+@pytest.mark.parametrize("name", ["serves_with_no_thread_to_spare", "opens_with_no_thread_to_spare"])
+def test_a_program_at_its_limit_on_threads_gets_rows_or_an_error(check, name):
+    ended = subprocess.run(check(name), capture_output=True, text=True, timeout=120)
+    if ended.returncode == 77:
+        pytest.skip("this machine enforces no limit on threads")
+    assert ended.returncode == 0, ended.stderr
 
 
 def test_a_library_that_lacks_its_go_part_says_so(check, programs, tmp_path):
@@ -207,6 +203,22 @@ class Ranker:
         expected = [models[name](REQUESTS)[at].item() for at, (name, _) in enumerate(answers)]
         assert [float(score) for _, score in answers] == pytest.approx(expected, abs=1e-4)
         return {name for name, _ in answers}
+
+
+def test_a_cpp_ranker_answers_the_requests_that_it_has_when_it_is_told_to_stop(programs, check, cluster, tmp_path):
+    [host], ranker = cluster.hosts, Ranker(programs, cluster, tmp_path / "log")
+    assert ranker.start()
+    with ranker.process as process:
+        answer = ranker.ask(REQUESTS[0])
+        host.running.send_signal(signal.SIGSTOP)
+        try:
+            process.stdin.write(3 * (" ".join(map(str, REQUESTS[0].tolist())).encode() + b"\n"))
+            process.terminate()
+        finally:
+            host.running.send_signal(signal.SIGCONT)
+        assert process.wait(60) == 0  # Its input is still open.
+        assert process.stdout.read().decode() == 3 * answer
+    assert not answer.startswith("error")
 
 
 def test_a_cpp_ranker_scores_as_its_trainer_through_a_refresh_a_death_and_a_release(programs, eventually, tmp_path):
