@@ -99,6 +99,21 @@ func (g *group) hearsCheckedVoter(now time.Duration, except string) bool {
 	})
 }
 
+// awaitsCheck reports whether this member does not count as running, though the other two can make it so. Another restart
+// now would be a cold start. After a real one it reports false, since only the relays or an operator can end that.
+func (g *group) awaitsCheck(now time.Duration) bool {
+	if g.vouches() || g.member.isSurvivor() {
+		return false
+	}
+	survivors := 0
+	for _, s := range g.known.Seats {
+		if s.Voter && s.Node != g.name() && g.seated(now, s.Node) && g.answers[s.Node].Survivor {
+			survivors++
+		}
+	}
+	return survivors >= 2 || g.hearsCheckedVoter(now, "")
+}
+
 // meetSurvivor checks the group again if this member and the one that answers are survivors, and a quorum.
 // While a membership is pending, a quorum of that one may have gone on without either.
 func (g *group) meetSurvivor(from string, h heard) {

@@ -173,3 +173,24 @@ func TestAMemberThatHadNotCaughtUpIsNoSurvivorOfTheNextRestart(t *testing.T) {
 		}
 	})
 }
+
+// The other two hear of the first restart while they have no word of each other, so the group is unchecked until they meet.
+// An operator stops the next node as soon as the first is ready.
+func TestARollingRestartBesideAShortCutIsNoColdStart(t *testing.T) {
+	playChecked(t, func(w *world, r *rescues) {
+		second, third, first := w.machines[0], w.machines[1], w.machines[2]
+		w.sever(second, third, 12*time.Second)
+		w.sever(third, second, 12*time.Second)
+		w.run(4 * time.Second)
+		for _, restarted := range []*machine{first, second} {
+			restarted.keepDown()
+			w.run(100 * time.Millisecond)
+			restarted.bringUp()
+			w.await(20*time.Second, func() string { return restarted.process.status(0).Unready() })
+		}
+		r.awaitWhole()
+		if !first.process.node.Checked(0) {
+			w.violate("each node was ready before the next was stopped, and the group has had a cold start")
+		}
+	})
+}

@@ -28,6 +28,8 @@ type Status struct {
 	Waiting string
 	// Unverified says that the member awaits a comparison of the rows that it loaded. It votes, but could feed no region.
 	Unverified bool
+	// Unchecked says that the other members are about to vouch for the log, and that this one does not yet; see checked.go.
+	Unchecked bool
 	// Uninformed says that the node knows of no seat for itself, and has yet to hear that from the group.
 	Uninformed bool
 	// Comparing says that the members' rows are being compared, or are about to be.
@@ -49,6 +51,8 @@ func (s Status) Unready() string {
 		return "it does not know yet whether it has a seat, and only a group with a leader can say: see `freshet status`"
 	case s.Unverified:
 		return "it is comparing the rows that it loaded with the other members'"
+	case s.Unchecked:
+		return "it has yet to hear from the other members that they have kept running"
 	}
 	return ""
 }
@@ -80,6 +84,7 @@ func (n *Node) Status(now time.Duration) []Status {
 				s.Behind = m.leadership.behind(now)
 			}
 			s.Unverified = m.rowCheck.loaded && m.disagreeing == nil
+			s.Unchecked = g.awaitsCheck(now)
 			s.Comparing = s.Leading && (g.auditWanted || g.condition.Digesting)
 			if s.Waiting == "" {
 				s.Waiting = m.hindrance(now)
@@ -87,7 +92,7 @@ func (n *Node) Status(now time.Duration) []Status {
 		}
 		s.Incoming = g.known.incoming().Node
 		if g.isIncoming() { // the group does not count on it yet, so it holds nothing up
-			s.Seated, s.Unverified, s.Waiting = false, false, ""
+			s.Seated, s.Unverified, s.Unchecked, s.Waiting = false, false, false, ""
 		}
 		s.Uninformed = !s.Seated && !g.informed
 		all[i] = s
