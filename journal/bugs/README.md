@@ -565,6 +565,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1307: [A Python reader took all of its process's descriptors](1307-reader-takes-all-descriptors.md)
 - 1308: [A large lookup failed when one of two copies died](1308-large-lookup-fails-beside-a-copy.md)
 - 1309: [A reader with little time kept using a stalled host](1309-reader-keeps-a-stalled-host.md)
+- 1310: [A publish took 11 s in a rolling restart](1310-slow-publish-in-a-rolling-restart.md) (not reproduced)
 - 1311: [Cancelling a large lookup took up to a second](1311-cancel-takes-a-second.md)
 - 1420: [A C or Go ranker followed a release that had an extra table](1420-c-ranker-follows-an-extra-table.md)
 - 1421: [A restart without a checkpoint replaced the live model, if no trained row was in the sample](1421-trained-rows-outside-the-sample.md)
@@ -718,6 +719,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1821: [A sound restart was refused for a draw](1821-a-sound-restart-is-refused-for-a-draw.md)
 - 1822: [A caller's new name hid a freeze that its connection showed](1822-a-new-name-hides-a-freeze.md)
 - 1880: [Some writes still take an origin node past its memory limit](1880-full-origin-takes-exempt-writes.md) (open)
+- 1890: [A rolling restart could be taken for a cold start](1890-cold-start-in-a-rolling-restart.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
