@@ -610,9 +610,6 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1287: [Full relays blocked the new shards that would save them](1287-full-relays-block-their-successors.md)
 - 1288: [A full origin stopped a table's ttl, and releases could take the live trainer's room](1288-full-origin-stops-the-ttl.md)
 - 1289: [With one slow disk and one dead node, no election ended](1289-no-election-on-a-slow-disk.md)
-- 1305: [A ranker at its limit on threads aborts](1305-ranker-aborts-at-its-thread-limit.md) (open)
-- 1285: [An origin node has no stop before its memory limit, and cannot start on a full disk](1285-origin-node-has-no-stop.md) (open)
-- 1286: [A loop of restarts uses up the descriptors, and a panic hangs behind a stalled log](1286-restart-loop-uses-up-descriptors.md) (open)
 - 1292: [With uneven groups, ids were refused from 59% of the capacity](1292-uneven-groups-fill-early.md)
 - 1293: [Refused ids made auto round on an idle link](1293-refused-ids-count-as-load.md)
 - 1401: [New relays never took over from lost ones, on a thin link with a short target](1401-pings-silence-a-new-relay.md)
@@ -718,8 +715,8 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1820: [The wrapped draws slowed and broke other code](1820-the-wrapped-draws-harm-other-code.md) (fixed in part)
 - 1821: [A sound restart was refused for a draw](1821-a-sound-restart-is-refused-for-a-draw.md)
 - 1822: [A caller's new name hid a freeze that its connection showed](1822-a-new-name-hides-a-freeze.md)
-- 1880: [Some writes still take an origin node past its memory limit](1880-full-origin-takes-exempt-writes.md) (open)
 - 1890: [A rolling restart could be taken for a cold start](1890-cold-start-in-a-rolling-restart.md)
+- 1880: [Some writes still take an origin node past its memory limit](1880-full-origin-takes-exempt-writes.md) (open)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
