@@ -48,6 +48,7 @@ func (r *review) reviewFaults() {
 		r.set("others_rise", worst/usual-1)
 		r.set("others_rise_s", worst-usual)
 		r.set("others_rise_real_s", (worst-usual)/r.Speed)
+		r.set("others_worst_staleness_s", r.worstStaleness(others, began, r.to))
 		if r.shaped {
 			r.set("extra_bytes_share", (r.meanInflow(concerned, began)-r.meanInflow(others, began))/float64(r.Size))
 		}
@@ -144,6 +145,14 @@ func (r *review) meanStaleness(regions []string, from, to time.Duration) (mean f
 		mean += numbers.Regions[region].MeanStaleness / float64(len(regions))
 	}
 	return mean
+}
+
+func (r *review) worstStaleness(regions []string, from, to time.Duration) (worst float64) {
+	numbers := r.result.Numbers(from, to)
+	for _, region := range regions {
+		worst = max(worst, numbers.Regions[region].WorstStaleness)
+	}
+	return worst
 }
 
 // meanInflow returns the bytes that came into a region from some model time on.
