@@ -11,7 +11,18 @@ import (
 
 // outLink says until when a relay counts its layers for one site as late, and itself as busy with that site.
 // Both outlast their cause, because a part of a link goes unused for a while each time it moves to the sibling or back.
-type outLink struct{ lateUntil, busyUntil time.Duration }
+type outLink struct {
+	lateUntil, busyUntil time.Duration
+	// reentryUntil is for orderReentry.
+	reentryUntil time.Duration
+}
+
+func (n *Node) outLinkTo(site string) *outLink {
+	if n.outLinks[site] == nil {
+		n.outLinks[site] = &outLink{}
+	}
+	return n.outLinks[site]
+}
 
 // measureLoad returns what the relay has to send to other sites. It takes each copy's lock.
 func (n *Node) measureLoad(now time.Duration) share.Load {
@@ -43,15 +54,12 @@ func (n *Node) measureLoad(now time.Duration) share.Load {
 }
 
 func (n *Node) observeOutLink(now time.Duration, peer *replica.Peer, backlogBytes int64) {
-	site, rate := peer.Remote.Site, peer.Rate()
-	if n.outLinks[site] == nil {
-		n.outLinks[site] = &outLink{}
-	}
+	link, rate := n.outLinkTo(peer.Remote.Site), peer.Rate()
 	late := share.LayersAreLate(peer.Pressure(now), rate)
 	if late {
-		n.outLinks[site].lateUntil = now + share.BorrowFor
+		link.lateUntil = now + share.BorrowFor
 	}
 	if late || float64(backlogBytes) > rate*(n.options.Target/4).Seconds() {
-		n.outLinks[site].busyUntil = now + share.BorrowFor
+		link.busyUntil = now + share.BorrowFor
 	}
 }

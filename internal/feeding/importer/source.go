@@ -108,7 +108,7 @@ func (c *relayCopy) chooseImport(now time.Duration, peers []*replica.Peer) {
 		return
 	}
 	view := route.View{
-		Age: c.roughAge(now), ModelTarget: c.Options.Target, Source: c.route.Current(),
+		Age: c.roughAge(now), PastBound: c.roughAge(now) > c.Bound(), ModelTarget: c.Options.Target, Source: c.route.Current(),
 		Stalling: c.diversion.Stalling(), Congested: c.diversion.Congested(now), Diverted: c.diversion.Site(),
 		CatchingUp: c.importing() && (current == nil || current.Receiver.State() != feed.CaughtUp),
 	}
@@ -133,6 +133,7 @@ func (c *relayCopy) chooseImport(now time.Duration, peers []*replica.Peer) {
 	source := c.freshest(peers, func(peer *replica.Peer) bool { return peer.Remote.Site == site && offers(peer) })
 	c.stepChoice(now, peers, site, source)
 	c.divert(now, current, choice)
+	c.orderReentry(now, choice.StandsInFor)
 	c.watchForIdler(now, peers, current, source)
 
 	switch {

@@ -474,9 +474,15 @@ func (out *Outbound) noteLateness(now time.Duration) {
 	// region's. A relay's share only a link. The partitions that it takes over from a sibling all go to one relay at the far end,
 	// so they have a connection to themselves, and gain nothing by turns alone.
 	claimsMore := !c.Node.hooks.SharesEgress || len(c.Regions) == 1
-	out.stream.SetLateness(int(steps), claimsMore)
 	out.gate.Observe(age, c.Bound())
-	out.stream.SetCatchingUp(!out.gate.Admits(age, c.Bound()) || out.beginsALoad())
+	catchingUp := !out.gate.Admits(age, c.Bound()) || out.beginsALoad()
+	if out.Region.Place == First {
+		steps = mux.LateSteps
+	} else if out.Region.Place == Last && catchingUp {
+		steps = 0
+	}
+	out.stream.SetLateness(int(steps), claimsMore)
+	out.stream.SetCatchingUp(catchingUp)
 	out.stream.SetDemand(mux.RowLane, out.Sender.RowDemand(now))
 }
 

@@ -11,7 +11,8 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-func TestPartitionsShareAConnectionEvenlyUnlessOneIsLate(t *testing.T) {
+// backloggedPair returns a pair whose two partitions have many rows that have waited for so long.
+func backloggedPair(t *testing.T, ages [2]time.Duration) *pair {
 	wide := row.NewTable("wide", row.FP32, 64)
 	writes := make([]exporter.Write, 9000)
 	noise := rand.NewChaCha8([32]byte{})
@@ -19,6 +20,20 @@ func TestPartitionsShareAConnectionEvenlyUnlessOneIsLate(t *testing.T) {
 		writes[i] = exporter.Write{Table: wide, Key: wide.Key(uint64(i)), Value: make([]byte, wide.Width())}
 		_, _ = noise.Read(writes[i].Value)
 	}
+	p := newPair(t, func(origin *replica.Options) { origin.FeedMemory = 1 << 30 })
+	p.now = 2 * time.Hour
+	for id, age := range ages {
+		p.relay.Hold(0, partition.BaseModel.Copy(partition.ID(id)))
+		c := p.origin.Hold(0, partition.BaseModel.Copy(partition.ID(id)))
+		c.SetLeading(true)
+		c.Commit(p.now-age, 1, nil)
+		c.Confirm(1, p.now-age)
+		c.Commit(p.now-age, 2, writes)
+	}
+	return p
+}
+
+func TestPartitionsShareAConnectionEvenlyUnlessOneIsLate(t *testing.T) {
 	for _, each := range []struct {
 		ages        [2]time.Duration
 		least, most float64
@@ -29,16 +44,7 @@ func TestPartitionsShareAConnectionEvenlyUnlessOneIsLate(t *testing.T) {
 		{[2]time.Duration{80 * time.Second, 0}, 6, 64, 5, 0},
 		{[2]time.Duration{time.Hour, 100 * time.Second}, 0.7, 1.4, 16, 1},
 	} {
-		p := newPair(t, func(origin *replica.Options) { origin.FeedMemory = 1 << 30 })
-		p.now = 2 * time.Hour
-		for id, age := range each.ages {
-			p.relay.Hold(0, partition.BaseModel.Copy(partition.ID(id)))
-			c := p.origin.Hold(0, partition.BaseModel.Copy(partition.ID(id)))
-			c.SetLeading(true)
-			c.Commit(p.now-age, 1, nil)
-			c.Confirm(1, p.now-age)
-			c.Commit(p.now-age, 2, writes)
-		}
+		p := backloggedPair(t, each.ages)
 		p.run(t, 6, untouched)
 		copies := p.relay.Status(p.now).Copies
 		if ratio := float64(copies[0].Rows) / float64(copies[1].Rows); !(ratio >= each.least && ratio <= each.most) {
@@ -56,5 +62,16 @@ func TestPartitionsShareAConnectionEvenlyUnlessOneIsLate(t *testing.T) {
 		if p.run(t, 2, untouched); int(p.toRelay.Claim().Weight) < each.weight || int(p.toRelay.Claim().Weight) > 2*each.weight-2 {
 			t.Errorf("with rows waiting for %v, the only region claims %d", each.ages, int(p.toRelay.Claim().Weight))
 		}
+	}
+}
+
+func TestAFeedThatIsPlacedFirstGoesAheadOfOneThatIsPastTheBound(t *testing.T) {
+	p := backloggedPair(t, [2]time.Duration{0, time.Hour})
+	for c := range p.origin.Copies {
+		c.Region("east").Place = []replica.Place{replica.First, replica.Last}[c.ID.Partition]
+	}
+	p.run(t, 6, untouched)
+	if copies := p.relay.Status(p.now).Copies; copies[0].Rows < 6*copies[1].Rows {
+		t.Errorf("the first was sent %d rows, and the last %d", copies[0].Rows, copies[1].Rows)
 	}
 }

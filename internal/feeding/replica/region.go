@@ -20,12 +20,26 @@ type RegionFeed struct {
 	Session *Outbound
 	// LastFed is when the feed was last in use, if the policy keeps track of that.
 	LastFed time.Duration
+	// Place is the policy's to set.
+	Place Place
 
 	arbiter failover.Arbiter
 	// keep is how long the feed is worth keeping since its last session ended. RemoveIdleRegions turns that into removeAt.
 	keep     retention
 	removeAt time.Duration
 }
+
+// Place says where a feed comes among the node's feeds to one region.
+type Place uint8
+
+const (
+	// ByLateness: the later it is, the more turns it gets.
+	ByLateness Place = iota
+	// First: it counts as being as late as any can be.
+	First
+	// Last: it counts as punctual while its receiver is past the bound.
+	Last
+)
 
 // retention is a time, counted in tenths of the staleness target.
 type retention int

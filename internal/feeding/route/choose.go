@@ -44,6 +44,8 @@ type Offer struct {
 type View struct {
 	Offers []Offer
 	Age    time.Duration // of its own frontier
+	// PastBound says that the region cannot serve from that.
+	PastBound bool
 	// ModelTarget, unless zero, is the staleness target of the partition's model, and counts in place of the plan's.
 	ModelTarget time.Duration
 	// Source is the last choice that was taken. CatchingUp says that it has yet to send all that it holds.
@@ -65,12 +67,14 @@ type Choice struct {
 	Alternative string
 	// Urgent says that the diversion should not wait for those of the relay's other partitions.
 	Urgent bool
+	// StandsInFor, if set, is a region that must catch up on this partition before its others; see reentry.go.
+	StandsInFor string
 }
 
 // Choose says where a region should take a partition from. Ask again as the view changes.
 func (plan *Plan) Choose(region string, p partition.ID, view View) Choice {
 	self := slices.IndexFunc(plan.topology.Regions, func(r Region) bool { return r.Name == region })
-	c := chooser{Topology: plan.topology, View: view, self: self, path: plan.paths[p], rank: plan.ranks[p]}
+	c := chooser{Topology: plan.topology, View: view, self: self, path: plan.paths[p], rank: plan.ranks[p], reenters: plan.reenters}
 	c.Target = cmp.Or(view.ModelTarget, c.Target)
 	c.passOverUnlinked()
 	c.passOverSilent()
@@ -79,15 +83,16 @@ func (plan *Plan) Choose(region string, p partition.ID, view View) Choice {
 	c.passOverFlapping()
 	c.passOverBrokenNeighbour()
 	site := c.best()
-	return Choice{Site: site, Wait: c.wait(site), Alternative: alternative, Urgent: entry != ""}
+	return Choice{Site: site, Wait: c.wait(site), Alternative: alternative, Urgent: entry != "", StandsInFor: c.standsInFor(site)}
 }
 
 type chooser struct {
 	Topology
 	View
-	self int
-	path path
-	rank []int
+	self     int
+	path     path
+	rank     []int
+	reenters []bool
 	// waited is the part of a stand-in's wait that its source's silence has already taken.
 	waited time.Duration
 }
@@ -169,11 +174,7 @@ func (c *chooser) best() string {
 // spareEgress finds a neighbour to use though the origin comes first, because
 // one more copy out of the origin would slow every region.
 func (c *chooser) spareEgress(place int) string {
-	var fromNeighbours float64
-	for _, neighbour := range c.Regions {
-		fromNeighbours += c.Regions[c.self].Inbound[neighbour.Name]
-	}
-	if fromNeighbours < c.Egress {
+	if c.fromNeighbours(c.self) < c.Egress && !c.isReentering() {
 		return "" // they could not keep this region fresh
 	}
 	// A region that comes back catches up from its stand-in before it takes over again.

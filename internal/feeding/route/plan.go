@@ -52,6 +52,8 @@ type Plan struct {
 	// ranks is, for each partition, the order in which regions take it from the
 	// origin: those planned to, and then those that stand in for them.
 	ranks [][]int
+	// reenters is by region; see reentry.go.
+	reenters []bool
 }
 
 // path says where each region, by index, takes one partition from.
@@ -71,6 +73,7 @@ func NewPlan(topology Topology) *Plan {
 	cheapest := &Plan{topology: topology, paths: cheapestPaths(topology)}
 	plan := cheapest.rebalanced()
 	plan.rank()
+	plan.findReentries()
 	return plan
 }
 

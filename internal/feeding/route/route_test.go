@@ -83,7 +83,7 @@ func (w *world) run() {
 }
 
 func (w *world) view(importers map[string]*importer, region Region) View {
-	view := View{Age: w.age[region.Name], Source: importers[region.Name].source}
+	view := View{Age: w.age[region.Name], PastBound: w.age[region.Name] > w.topology.Target*3/2, Source: importers[region.Name].source}
 	for from := range region.Inbound {
 		switch other := importers[from]; {
 		case w.cut[hop{from, region.Name}]:
