@@ -320,5 +320,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against the short window, the credit and held answers](tries-against-the-short-window.md)
 - [The region's simulations on many seeds](many-seeds.md)
 - [A stranger follows the manual, and upgrades a cluster](a-stranger-follows-the-manual.md)
+- [Tries against the operator's tools, and an upgrade from `4783cbfe`](tries-against-the-operators-tools.md)
 
 [bugs/](bugs/README.md) has the bugs against the promises, one file each.
