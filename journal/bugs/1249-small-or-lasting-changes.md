@@ -1,6 +1,6 @@
 # 1249: A buffer that differs a little is served, and so is noise that lasts two passes
 
-**Open.** Both are wrong answers. A model that tested the known issues reproduced them.
+**The buffer is fixed, and the noise is open.** Both are wrong answers. A model that tested the known issues reproduced them.
 
 ## The buffer
 
@@ -17,7 +17,22 @@
 It passes the test, but only moves the limit, by the square root of its size. And it refuses more sound rankers. The trial also found [1720](1720-long-table-of-sines-refused.md).
 
 **No comparison can be right,** even of all the values. At 131,072 positions those two sound tables differ by 0.007. A ranker that has the very same values by mistake must be refused, and this one served.
-Only sending the trainer's values serves both rightly. That is what `persistent=True` does. Doing it unasked would send each mask with every publish, or need a new kind of row, and was not built.
+Only sending the trainer's values serves both rightly. That is what `persistent=True` does. Doing it unasked would send each mask with every publish, or need a new kind of row.
+
+**The fix** is that row. The tower's record has exact digests of each buffer, one for each type that a ranker may cast it to. The values go once, compressed, in a row beside the tags. A load that finds another digest takes the trainer's values, so no sum decides what is served, and the sketches are deleted. That fixes 1720 too.
+
+| option | why not |
+|---|---|
+| Exact digests alone | They refuse every ranker whose sines were computed on another kind of device, which is an ordinary program. |
+| The values in the record | It goes out with each publish of the tower. |
+| Take the trainer's values however far they are | It was written first. But imported weights come with no record. A ranker that was built wrongly would be served rightly for months, and wrongly after an import. |
+| **Take them if they are within 1/128 of the largest value, and refuse otherwise** | Chosen. Under a mirror both outcomes are right, so the limit decides only who is told. |
+
+**Costs.** A tower with such buffers has one more row, of at most 4 Mi weights. Buffers that do not fit must be equal to the last bit, apart from a cast. A ranker does not read an earlier version's sketches, so it compares nothing until the trainer has been upgraded.
+When a new trainer has other buffers, it drops the tags of older weights, so that no ranker joins the two. A ranker that starts just then is told to try again.
+
+**Tests.** `test_unsaved_buffers.py` replaces `test_sketches.py`, with the same constants and casts, on a real cluster. Six of its cases failed without the fix. `test_a_large_buffer_that_differs_in_one_place_is_refused_or_mended` replaces the expected failure: 0.01 is refused, and 0.001 is mended.
+A mask of -1e9 that is 1% larger was refused, and is now given the trainer's values.
 
 ## The noise
 
@@ -30,4 +45,4 @@ Only the trainer can say which it is, by `mirror.step()` blocks.
 **A second model tried to refute this, and failed.** One rule does tell the two tests apart: publish a copy of the weights in which writes inside a pass are undone, until they have lasted some passes. But the second trainer may pause for good, so its write must go out after some time, and the first may pause for longer than that.
 The argument shows that no rule serves both. It leaves the choice of refusing both until they say which they are, as is done for edits between passes. That would stop every model that clamps a weight in `forward`.
 
-**Tests.** `test_a_large_buffer_that_differs_in_one_place_is_refused` and `test_noise_that_lasts_into_the_next_pass_is_not_published` are expected to fail. `test_an_edit_inside_a_pass_that_is_meant_to_stay_is_published` is the second trainer.
+**Tests.** `test_noise_that_lasts_into_the_next_pass_is_not_published` is expected to fail. `test_an_edit_inside_a_pass_that_is_meant_to_stay_is_published` is the second trainer.

@@ -550,7 +550,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1244: [A frozen layer outside the towers was served untrained](1244-frozen-layer-served-untrained.md)
 - 1245: [Changes in place to a tensor in `fixed` were never served](1245-fixed-tensor-changes-not-served.md)
 - 1246: [A slow call scored with a tower that had passed the bound](1246-slow-call-ends-past-the-bound.md)
-- 1249: [A buffer that differs a little is served, and so is noise that lasts two passes](1249-small-or-lasting-changes.md) (open)
+- 1249: [A buffer that differs a little is served, and so is noise that lasts two passes](1249-small-or-lasting-changes.md) (the noise is open)
 - 1250: [A restarted mirror brings expired rows back, and a dead rank's rows expire](1250-expired-rows-and-restarts.md) (open)
 - 1252: [A function named `train_step(optimizer, ...)` stopped the mirror](1252-training-function-taken-for-an-optimizer.md)
 - 1253: [A large vocabulary in the model stalls a `Ranker`](1253-vocabulary-stalls-the-ranker.md) (open)
@@ -706,7 +706,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1780: [A cache in another file of an installed package was served stale](1780-caches-in-installed-packages-are-served.md)
 - 1781: [Counters and windows of latencies were refused as caches](1781-metrics-are-refused-as-caches.md)
 - 1782: [An empty list of errors, or a lazy client, had every call traced](1782-empty-variables-trace-every-call.md)
-- 1720: [A long table of sines from another device is refused](1720-long-table-of-sines-refused.md) (open)
+- 1720: [A long table of sines from another device is refused](1720-long-table-of-sines-refused.md)
 - 1760: [A restart left out rows that had never expired](1760-restart-leaves-out-rows-that-never-expired.md)
 - 1761: [A `Ranker` failed if its model cast a fixed module in each call](1761-call-that-casts-a-fixed-module.md)
 - 1762: [`load_state_dict` raised inside a compiled step](1762-load-inside-a-compiled-step.md)

@@ -21,21 +21,6 @@ def cluster():
         yield cluster
 
 
-class WithSines(nn.Linear):
-    def __init__(self, difference):
-        super().__init__(8, 1)
-        self.register_buffer("sines", torch.arange(320_000.0).sin(), persistent=False)
-        self.sines[0] += difference
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="1249: a sketch cannot show so small a difference")
-def test_a_large_buffer_that_differs_in_one_place_is_refused(publisher, reader, eventually):
-    freshet.torch.attach(publisher, [], {"tower": WithSines(0)}).close()
-    eventually(lambda: freshet.torch.load_dense(reader, "tower", WithSines(0)))
-    with pytest.raises(ValueError, match="has other values than its trainer's"):
-        freshet.torch.load_dense(reader, "tower", WithSines(0.01))
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="1249: the next test makes the same writes")
 def test_noise_that_lasts_into_the_next_pass_is_not_published(publisher):
     first, tower, published = nn.Embedding(5, 8), nn.Linear(8, 1), [0.0]

@@ -197,8 +197,17 @@ def tags_id(table: Table, partitions: int) -> int:
 
     It is the highest id below LAYOUT_ID in row 0's partition. In another, a full link could keep it far behind row 0.
     """
+    return _beside_the_weights(table, partitions, below=LAYOUT_ID)
+
+
+def buffers_id(table: Table, partitions: int) -> int:
+    """The id of the row with the bytes of the buffers that are not persistent. It is published before their record."""
+    return _beside_the_weights(table, partitions, below=HISTORY_ID)
+
+
+def _beside_the_weights(table: Table, partitions: int, below: int) -> int:
     wanted = _partition(table, 0, partitions)
-    return next(id for id in range(LAYOUT_ID - 1, 0, -1) if _partition(table, id, partitions) == wanted)
+    return next(id for id in range(below - 1, 0, -1) if _partition(table, id, partitions) == wanted)
 
 
 def _partition(table: Table, id: int, partitions: int) -> int:
@@ -211,16 +220,25 @@ def eval_tag(tag: bytes) -> bytes:
 
 
 def tags_in(row: NDArray[np.float32] | None) -> list[bytes]:
-    if row is None or len(row) % 8:
-        return []
-    return [tag.tobytes() for tag in np.rint(row).clip(0, 255).astype(np.uint8).reshape(-1, 8)]
+    tags = bytes_in(row)
+    return [] if len(tags) % 8 else [tags[start : start + 8] for start in range(0, len(tags), 8)]
+
+
+def bytes_in(row: NDArray[np.float32] | None) -> bytes:
+    return b"" if row is None else np.rint(row).clip(0, 255).astype(np.uint8).tobytes()
 
 
 class LayoutRow:
-    """A mirror's part in the rows LAYOUT_ID and HISTORY_ID, and in that of the tags."""
+    """A mirror's part in the rows LAYOUT_ID and HISTORY_ID, and in those of the tags and the buffers."""
 
-    def __init__(self, table: Table, layout: Layout, trained_with: Callable[[], record.Record] = dict) -> None:
-        self._table, self._layout, self._trained_with = table, layout, trained_with
+    def __init__(
+        self,
+        table: Table,
+        layout: Layout,
+        trained_with: Callable[[], record.Record] = dict,
+        buffers: Callable[[], bytes] = bytes,
+    ) -> None:
+        self._table, self._layout, self._trained_with, self._buffers = table, layout, trained_with, buffers
         self._recorded: record.Record = {}
 
     def has_changed(self) -> bool:
@@ -258,10 +276,20 @@ class LayoutRow:
         earlier, tags = record.split(tags_in(self._read(publisher, withdrawn, id)))
         new = [eval_tag(tag), tag] if in_eval else [tag]
         tags = [other for other in tags if other not in (tag, eval_tag(tag))] + new
-        self._recorded = self._trained_with()
-        pieces = record.join(record.following(earlier, self._recorded), tags[-kept * len(new) :])
-        row = np.frombuffer(b"".join(pieces), np.uint8).astype(np.float32)
-        batch = _listing(self._table, id, row)
+        recorded, had = self._trained_with(), record.buffers_in(earlier)
+        has_others = record.buffers_in(recorded) != had
+        if any(facts != had.get(key, facts) for key, facts in record.buffers_in(recorded).items()):
+            tags = new  # Older weights must not be loaded with these buffers.
+        if self._buffers() and (has_others or not self._recorded):
+            place = buffers_id(self._table, publisher._partitions)
+            if bytes_in(self._read(publisher, withdrawn, place)) != self._buffers():
+                self._write(publisher, withdrawn, place, self._buffers())
+        self._recorded = recorded
+        pieces = record.join(record.following(earlier, recorded), tags[-kept * len(new) :])
+        self._write(publisher, withdrawn, id, b"".join(pieces))
+
+    def _write(self, publisher: Publisher, withdrawn: threading.Event, id: int, row: bytes) -> None:
+        batch = _listing(self._table, id, np.frombuffer(row, np.uint8))
         publisher.submit_batch(dataclasses.replace(batch, withdrawn=withdrawn)).wait()
 
     def _list(self, publisher: Publisher, withdrawn: threading.Event) -> None:

@@ -42,7 +42,7 @@ from freshet.torch.serving import LoadedTower, announce_load, listens_for_loads,
 from freshet.torch.stand_ins import ConnectedModule
 from freshet.torch.storages import Memory, has_memory, storage_of
 from freshet.torch.tracing import Trace, stale_read
-from freshet.torch.unsaved import check_unsaved, sketches_in
+from freshet.torch.unsaved import unsaved_in
 
 #: For how long after a refresh was due requests go on with the layers that they have, if refreshes fail.
 #: It ends sooner if the layers may have passed the staleness bound.
@@ -295,7 +295,9 @@ class Ranker(ConnectedModule):
         moves = reader.release != self._refresher.release
         changed = {table: path for table, path in self._paths.items() if table not in current}
         last = self._template.model
-        template = self._copy(last, tower_tensors(last, changed.values()) | tensors_that_modes_may_change(last))
+        loaded = tower_tensors(last, changed.values()) | tensors_that_modes_may_change(last)
+        unsaved = {buffer for path in changed.values() for buffer in unsaved_in(last.get_submodule(path))}
+        template = self._copy(last, loaded | unsaved.difference(self._fixed.state_in(last).values()))
         take_settings(template.model, self.model)
         if moves:
             move_stand_ins(reader, template.modules)
@@ -324,14 +326,8 @@ class Ranker(ConnectedModule):
 
     def _load_tower(self, reader: Reader, table: str, model: nn.Module) -> LoadedTower:
         tower = model.get_submodule(self._paths[table])
-
-        def check(record: Record) -> None:
-            """The template's buffers are those that were compared last, so only new sketches need it again."""
-            if sketches_in(record) != sketches_in(self._refresher.records.get(table, {})):
-                check_unsaved(table, tower, record, set(self._fixed.state_in(model).values()))
-
         with self._fixed.loading(model):
-            return load_tower(reader, table, tower, model, check)
+            return load_tower(reader, table, tower, model, set(self._fixed.state_in(model).values()))
 
     def _told_of_load(self, template: ModelCopy) -> ModelCopy:
         """A module around a tower may keep results of it too. But its own loading may need the embeddings' weights."""

@@ -1,5 +1,5 @@
 """What a tower's trainer says of its embeddings: their sizes, and the options that change their output.
-It also has the sketches of unsaved.py.
+It also has the digests of unsaved.py.
 
 The record is at the front of the tower's row of tags, in pieces as long as a tag:
 
@@ -23,6 +23,16 @@ _MAGIC = b"trained\x01"
 _PIECE = len(_MAGIC)
 #: The most bytes that a table's receipt carries for its readers.
 _MOST_PACKED = 256
+#: The place of the buffers' facts, since all other keys are tables' names.
+_BUFFERS = ""
+
+
+def with_buffers(facts: dict[str, Facts]) -> Record:
+    return {_BUFFERS: {"unsaved": facts}} if facts else {}
+
+
+def buffers_in(record: Record) -> dict[str, Facts]:
+    return dict(record.get(_BUFFERS, {}).get("unsaved", {}))
 
 
 def options_of(embedding: Any) -> Facts:

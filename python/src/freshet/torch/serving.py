@@ -3,7 +3,7 @@
 import contextlib
 import functools
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence, Set
 from typing import NamedTuple
 
 import torch
@@ -14,10 +14,10 @@ from freshet.reader import Reader
 from freshet.releases import name_in
 from freshet.rows import Lifetime
 from freshet.torch import loaded_towers, record
-from freshet.torch.layout import LAYOUT_ID, Layout, eval_tag, tags_id, tags_in
+from freshet.torch.layout import LAYOUT_ID, Layout, buffers_id, bytes_in, eval_tag, tags_id, tags_in
 from freshet.torch.modes import as_the_trainer_was, redo_eval, undo_eval
 from freshet.torch.rounding import check_rounding
-from freshet.torch.unsaved import check_unsaved
+from freshet.torch.unsaved import buffers_to_load
 
 #: How long load_dense waits for a tag that its weights have overtaken, and how often it looks.
 _TAG_TIMEOUT, _TAG_PAUSE = 5.0, 0.02
@@ -43,7 +43,7 @@ def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
         raise TypeError(f"got a {type(module).__name__} for table {table!r}: give an nn.Module")
     undo_eval(module)
     try:
-        tower = load_tower(reader, table, module, module, functools.partial(check_unsaved, table, module))
+        tower = load_tower(reader, table, module, module)
     finally:
         redo_eval(module)
     loaded_towers.note(reader, name_in(reader.release, table), tower.trained_with)
@@ -51,11 +51,11 @@ def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
 
 
 def load_tower(
-    reader: Reader, table: str, module: nn.Module, model: nn.Module, check: Callable[[record.Record], None]
+    reader: Reader, table: str, module: nn.Module, model: nn.Module, fixed: Set[torch.Tensor] = frozenset()
 ) -> LoadedTower:
     """As load_dense, for a part of a model that has been through undo_eval. It has no stand-in's options compared.
 
-    check is given the tower's record before any weight is written, while the model is in its trainer's mode.
+    The buffers in fixed keep their values.
     """
     if not reader.table(table).dense:
         raise ValueError(f"table {table!r} is not dense: use a freshet.torch.Embedding or EmbeddingBag")
@@ -87,8 +87,9 @@ def load_tower(
     check_rounding(reader.table(table), module, layout.by_name(), weights.numpy())
     trained_with = record.split(tags)[0]
     with as_the_trainer_was(model, in_eval=eval_tag(tag) in tags):
-        check(trained_with)
-        _copy_all_or_none(tensors, torch.split(weights, sizes))
+        row = functools.cache(functools.partial(_buffers_of, reader, table))
+        buffers = buffers_to_load(table, module, trained_with, row, fixed)
+        _copy_all_or_none([*tensors, *buffers], [*torch.split(weights, sizes), *buffers.values()])
         torch.clear_autocast_cache()  # It keeps this thread's casts of the old weights until its outermost block ends.
         announce_load(module)
     return LoadedTower(int(rows.versions[0]), trained_with, rows._lifetime)
@@ -115,6 +116,11 @@ def listens_for_loads(module: nn.Module) -> bool:
 def _tags_of(reader: Reader, table: str) -> list[bytes]:
     id = tags_id(reader.table(table), len(reader._routes.places))
     return tags_in(reader.lookup(table, [id]).weights()[0])
+
+
+def _buffers_of(reader: Reader, table: str) -> bytes:
+    id = buffers_id(reader.table(table), len(reader._routes.places))
+    return bytes_in(reader.lookup(table, [id]).weights()[0])
 
 
 def _wait_for_tag(reader: Reader, table: str, tag: bytes) -> list[bytes]:

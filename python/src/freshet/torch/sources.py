@@ -318,7 +318,9 @@ class Layers:
         self._integers = {name: tensor.to("cpu", copy=True) for name, tensor in _integer_buffers(layout).items()}
         layout.check_format(table)
         self.unsaved = unsaved = UnsavedBuffers(table.name, module, mirrored)
-        self.description: Description = LayoutRow(table, layout, lambda: {**trained_with(), **unsaved.record()})
+        self.description: Description = LayoutRow(
+            table, layout, lambda: {**trained_with(), **unsaved.described()[0]}, lambda: unsaved.described()[1]
+        )
         self.lineage: Lineage = ModuleLineage(table, module, lambda: list(self._with_descent().values()))
 
     def tensors(self) -> list[torch.Tensor]:

@@ -1,22 +1,32 @@
-"""A tower's buffers that are not persistent. No row carries them, and a ranker has those that it was built with.
+"""A tower's buffers that are not persistent, and so are not in its row of weights.
 
-So the mirror holds them to their values at attach, and records a sketch of each, which a ranker holds its own to.
+The mirror holds them to their values at attach. It records digests of each, and publishes the values once, in a row of
+their own. A table of sines differs in its last bits between two devices, and no comparison can tell that from a small
+mistake. So a ranker's buffer has the trainer's digest, or is given the trainer's values, or is refused.
 """
 
+import contextlib
 import posixpath
-from collections.abc import Collection, Sequence, Set
+import zlib
+from collections.abc import Callable, Collection, Sequence, Set
 
 import torch
+import xxhash
 from torch import nn
 
+from freshet.errors import FreshetError
 from freshet.torch.copies import Constant
 from freshet.torch.layout import Layout, unwrapped
-from freshet.torch.record import Record
-from freshet.torch.sketches import Sketch, are_alike, sketch_of
+from freshet.torch.record import Facts, Record, buffers_in, with_buffers
 from freshet.torch.writes import is_plain
 
-#: The sketches' place in a record, whose other keys are tables' names.
-_IN_RECORD = ""
+#: The most compressed bytes in the row of values, each of which takes a weight. The smallest buffers go first.
+_MOST_SENT = 4 << 20
+#: A buffer that is further than this share of its largest value from the trainer's was built in another way. It is
+#: refused, since it would be served as it is with imported weights, which come with no buffers.
+_NEAR = 2.0**-7
+#: A model may be cast to any of them, on either side.
+_FLOATS = torch.float64, torch.float32, torch.float16, torch.bfloat16
 
 
 class UnsavedBuffers:
@@ -29,10 +39,8 @@ class UnsavedBuffers:
         self._tower, self._mirrored = tower, mirrored
         self._as_attached = {name: each.detach().to("cpu", copy=True) for name, each in self._buffers().items()}
         shared = Layout(tower, mirrored).shared_path()
-        self._sketches = {
-            f"{self.table}.{name}": (_key(name, shared), _sketch(buffer))
-            for name, buffer in _unsaved(tower, mirrored).items()
-        }
+        self._keys = {f"{self.table}.{name}": _key(name, shared) for name in _unsaved(tower, mirrored)}
+        self._described: tuple[Record, bytes] | None = None
 
     def constants(self) -> list[Constant]:
         return [
@@ -41,37 +49,84 @@ class UnsavedBuffers:
             if name not in self.left_out
         ]
 
-    def record(self) -> Record:
-        """For the tower's record. Only the mirror's thread calls it, once left_out is known."""
-        sketches = {key: sketch for name, (key, sketch) in self._sketches.items() if name not in self.left_out}
-        return {_IN_RECORD: {"buffers": sketches}} if sketches else {}
+    def described(self) -> tuple[Record, bytes]:
+        """Their part of the tower's record, and their row. Only the mirror's thread asks, once left_out is known."""
+        if self._described is None:
+            kept = {key: self._as_attached.get(name) for name, key in self._keys.items() if name not in self.left_out}
+            facts: dict[str, Facts] = {key: {} for key in kept}
+            row, tensors = b"", {key: each for key, each in kept.items() if each is not None}
+            for key, tensor in sorted(tensors.items(), key=lambda item: item[1].nbytes):
+                kinds = _types_of(tensor)
+                digests = {str(kind): xxhash.xxh3_64_hexdigest(_bytes_of(tensor, kind)) for kind in kinds}
+                facts[key] = {"shape": list(tensor.shape), "digests": digests}
+                packed = b"" if kinds == [torch.long] else zlib.compress(_bytes_of(tensor, kinds[0]), 1)
+                if 0 < len(packed) <= _MOST_SENT - len(row):
+                    facts[key]["place"] = [len(row), len(row := row + packed)]
+            self._described = with_buffers(facts), row
+        return self._described
 
     def _buffers(self) -> dict[str, torch.Tensor]:
         buffers = _unsaved(self._tower, self._mirrored)
         return {f"{self.table}.{name}": buffer for name, buffer in buffers.items() if buffer is not None}
 
 
-def check_unsaved(table: str, tower: nn.Module, record: Record, fixed: Set[torch.Tensor] = frozenset()) -> None:
-    """Raises ValueError if a ranker's tower has another value than the trainer's in a buffer that both have."""
-    trained = sketches_in(record)
-    if not trained:
-        return
-    shared = Layout(tower).shared_path()
+def unsaved_in(tower: nn.Module) -> set[torch.Tensor]:
+    return {buffer for buffer in _unsaved(tower, ()).values() if buffer is not None}
+
+
+def buffers_to_load(
+    table: str, tower: nn.Module, record: Record, row: Callable[[], bytes], fixed: Set[torch.Tensor]
+) -> dict[torch.Tensor, torch.Tensor]:
+    """Returns the trainer's values for those of a ranker's buffers that differ a little. Raises if one differs more."""
+    trained, shared, wanted = buffers_in(record), Layout(tower).shared_path(), {}
     for name, buffer in _unsaved(tower, ()).items():
         theirs = trained.get(_key(name, shared))
         if theirs is None or buffer is None or buffer in fixed:  # One that is None has yet to be computed.
             continue
-        if not are_alike(sketch_of(buffer), theirs):
-            listed = f"{table.partition('@')[0]}.{name}"
-            raise ValueError(
-                f"the buffer {listed} is not persistent, and has other values than its trainer's: register it with "
-                "persistent=True, or build the module as the trainer does and do not call it first. If the two may "
-                f"differ, as with a cache, attach with unpublished=[{listed!r}]"
-            )
+        if theirs.get("shape") == list(buffer.shape):
+            kind = next((each for each in _types_of(buffer) if str(each) in theirs["digests"]), None)
+            if kind and xxhash.xxh3_64_hexdigest(_bytes_of(buffer, kind)) == theirs["digests"][str(kind)]:
+                continue
+            if "place" in theirs and _is_near(buffer, values := _values_in(row(), theirs, table)):
+                wanted[buffer] = values
+                continue
+        listed = f"{table.partition('@')[0]}.{name}"
+        raise ValueError(
+            f"the buffer {listed} is not persistent, and has other values than its trainer's: register it with "
+            "persistent=True, or build the module as the trainer does and do not call it first. If the two may "
+            f"differ, as with a cache, attach with unpublished=[{listed!r}]"
+        )
+    return wanted
 
 
-def sketches_in(record: Record) -> dict[str, Sketch]:
-    return dict(record.get(_IN_RECORD, {}).get("buffers", {}))
+def _is_near(buffer: torch.Tensor, values: torch.Tensor) -> bool:
+    """A mask's -1e9 is an infinity in float16, so values are cut off where that type ends."""
+    if (buffer.is_floating_point(), buffer.is_complex()) != (values.is_floating_point(), values.is_complex()):
+        return False
+    wide = torch.complex128 if values.is_complex() else torch.float64
+    flat = (each.detach().to("cpu", wide).flatten().view(torch.float64) for each in (buffer, values))
+    ours, theirs = (each.nan_to_num().clamp(-6e4, 6e4) for each in flat)
+    return bool((ours - theirs).abs().max() <= _NEAR * theirs.abs().max())
+
+
+def _values_in(row: bytes, theirs: Facts, table: str) -> torch.Tensor:
+    kind, digest = next(iter(theirs["digests"].items()))
+    with contextlib.suppress(zlib.error):
+        if xxhash.xxh3_64_hexdigest(values := zlib.decompress(row[slice(*theirs["place"])])) == digest:
+            return torch.frombuffer(bytearray(values), dtype=getattr(torch, kind.removeprefix("torch.")))
+    raise FreshetError(f"the region does not have the buffers that go with table {table!r} yet: try again")
+
+
+def _types_of(tensor: torch.Tensor) -> list[torch.dtype]:
+    """One that holds its values, and then the narrower ones. Two buffers are compared in the widest that both have."""
+    if tensor.dtype in _FLOATS:
+        return [tensor.dtype, *(each for each in _FLOATS if each.itemsize < tensor.element_size())]
+    return [torch.complex64 if tensor.is_complex() else torch.float32 if tensor.is_floating_point() else torch.long]
+
+
+def _bytes_of(tensor: torch.Tensor, kind: torch.dtype) -> bytes:
+    flat = torch.empty(tensor.shape, dtype=kind, device="cpu").copy_(tensor.detach()).view(-1)
+    return flat.view(torch.uint8).numpy().tobytes() if len(flat) else b""
 
 
 def _unsaved(tower: nn.Module, mirrored: Collection[nn.Module]) -> dict[str, torch.Tensor | None]:
@@ -88,10 +143,6 @@ def _unsaved(tower: nn.Module, mirrored: Collection[nn.Module]) -> dict[str, tor
 def _key(name: str, shared: list[str]) -> str:
     """It is the same whether a tower is given alone or inside its model."""
     return posixpath.relpath("/" + name.replace(".", "/"), "/" + "/".join(shared))
-
-
-def _sketch(buffer: torch.Tensor | None) -> Sketch:
-    return {} if buffer is None else sketch_of(buffer)
 
 
 def leave_out(names: Collection[str], towers: Sequence[UnsavedBuffers]) -> None:
