@@ -39,7 +39,7 @@ from freshet.publisher import Publisher
 from freshet.releases import name_in
 from freshet.sender import LAYER, Description, Options, RowQueue, Sender, TowerQueue
 from freshet.slots import SlotMap
-from freshet.succession import Lineage, Part, check_same_parts, check_same_rows
+from freshet.succession import Lineage, Part, check_extra_rows, check_same_parts, check_same_rows, refusal
 from freshet.table import Table, find_table
 
 #: The seconds in which the sweep goes through all rows, unless that would take more weights a second than _SWEEP_RATE.
@@ -121,6 +121,9 @@ class TowerSource(Protocol):
     def parts(self) -> list[Part]:
         """The tensors of its lineage, in their order."""
 
+    def unlearnt_parts(self) -> list[Part]:
+        """Its statistics that are as they were built."""
+
 
 class Device(Protocol):
     def note_work(self) -> None:
@@ -176,6 +179,8 @@ class Mirror:
         # Smallest first, so that large tables get the room that small ones leave.
         for source in sorted(embeddings, key=lambda source: source.rows * source.table.dimension):
             self._embeddings[source] = RowQueue(_changes_of(source), source.rows)
+        #: For those that had no proof at attach, how many rows they may have before they replace one that was kept.
+        self._most_rows: dict[RowSource, float] = {}
         self._slot_maps = {source: source.slots for source in embeddings if source.slots}
         self._towers = {tower: TowerQueue(Changes(tower.table), tower.description, tower.size) for tower in towers}
         self._tables = {table.name: table for table in share.tables}  # Any rank may mark any of them.
@@ -404,16 +409,18 @@ class Mirror:
         for source, queue in self._embeddings.items():
             name = source.table.name
             if any(self._proofs.unproven(source.lineage, proven[name])):
-                grid, deletes = self._publisher.grid(name), self._options.extra_rows == "delete"
-                has_rows = check_same_rows(origin, grid, queue.changes, source.rows, source.copy_some, deletes=deletes)
-                empty += [] if has_rows else [name]
+                if check_same_rows(origin, self._publisher.grid(name), queue.changes, source.rows, source.copy_some):
+                    self._most_rows[source] = check_extra_rows(origin, queue.changes, self._options.extra_rows)
+                else:
+                    empty.append(name)
         for tower in self._towers:
             name = tower.table.name
-            if parts := list(itertools.compress(tower.parts(), self._proofs.unproven(tower.lineage, proven[name]))):
+            unproven = list(itertools.compress(tower.parts(), self._proofs.unproven(tower.lineage, proven[name])))
+            if parts := unproven + tower.unlearnt_parts():
                 has_row = check_same_parts(
                     origin, self._publisher.grid(name), tower.table, tower.snapshot().read(), parts
                 )
-                empty += [] if has_row else [name]
+                empty += [name] if unproven and not has_row else []
         return empty
 
     def _stop(self, linger: float) -> None:
@@ -537,6 +544,7 @@ class Mirror:
     # Copying.
 
     def _note_change(self) -> None:
+        self._proofs.note_change()
         self._device.note_work()
         self._sender.note_change()
 
@@ -573,6 +581,8 @@ class Mirror:
         with self._failing_on_refusal(), self._device.in_order():
             for source in embeddings:
                 source.look()
+                if source.rows > self._most_rows.get(source, math.inf):
+                    raise refusal(f"table {source.table.name!r}, which has grown over rows that were kept,")
             yield
 
     @contextlib.contextmanager

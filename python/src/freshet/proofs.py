@@ -54,6 +54,7 @@ class Proofs:
         self._parameters_at_attach: dict[Lineage, int] = {}
         self._saved: dict[Lineage, int] = {}  # the digests of a checkpoint of which only a part has been seen
         self._saved_parameters: dict[Lineage, int] = {}
+        self._saved_since_change: set[Lineage] = set()
         self._runs: Mapping[str, int] = {}
         self._first: Collection[Lineage] = ()  # those that had no proof at attach
         self._unsent: queue.SimpleQueue[tuple[str, int] | None] = queue.SimpleQueue()  # None ends them.
@@ -95,6 +96,7 @@ class Proofs:
             self._send(as_first)
             yield
             self._saved = {}
+            self.note_change()
             changed = [each for each in self._lineages if self._note_digest(each) != self._at_attach[each]]
             # If nothing has changed, the next job may load these weights, train them, and only then attach. They get
             # a name that the origin forgets no later than that they are the first.
@@ -116,6 +118,10 @@ class Proofs:
         """Ranks train together, so rank 0 has attached by now."""
         self._runs_are_named.set()
 
+    def note_change(self) -> None:
+        """What was saved before, as in a copy of the tower alone, may be no part of the next checkpoint."""
+        self._saved_since_change.clear()
+
     def stop(self, deadline: float) -> None:
         self._runs_are_named.set()
         self._unsent.put(None)
@@ -131,6 +137,7 @@ class Proofs:
 
     def _note_digest(self, lineage: Lineage) -> int:
         self._saved[lineage] = digest = lineage.digest()
+        self._saved_since_change.add(lineage)
         if digest != self._at_attach[lineage]:
             self.note_update()
             self._send([(lineage, digest)])
@@ -138,7 +145,10 @@ class Proofs:
         if parameters not in (digest, self._parameters_at_attach[lineage]):
             self._send([(lineage, parameters)])
         if len(self._saved) == len(self._lineages):
-            whole, self._saved = self._saved, {}
+            if len(self._saved_since_change) == len(self._lineages):
+                self.note_change()
+            whole = self._saved
+            self._saved = {each: whole[each] for each in whole if each in self._saved_since_change}
             unchanged = [each for each in whole if whole[each] == self._at_attach[each]]
             if len(unchanged) < len(whole) or not self._first:
                 self._send(zip(unchanged, itertools.repeat(_joint(whole))))

@@ -9,6 +9,7 @@ Changing rows that exist takes proof that the weights descend from the table's r
 See journal/proof-of-descent.md.
 """
 
+import math
 from collections.abc import Callable, Collection, Sequence, Set
 from contextlib import AbstractContextManager
 from typing import NamedTuple, Protocol
@@ -63,12 +64,9 @@ class Part(NamedTuple):
 
 
 def check_same_rows(
-    origin: OriginReader, grid: Grid, changes: Changes, rows: int, copy: Callable[[Positions], Copy], *, deletes: bool
+    origin: OriginReader, grid: Grid, changes: Changes, rows: int, copy: Callable[[Positions], Copy]
 ) -> bool:
-    """Raises ValueError if a shard would change any row. Reports whether the origin has rows of its table.
-
-    deletes says that the mirror would delete the rows which the model lacks.
-    """
+    """Raises ValueError if a shard would change any row. Reports whether the origin has rows of its table."""
     table, has_any = changes.table, False
     if not any(map(len, origin.list_ids(table))):
         return False
@@ -83,14 +81,29 @@ def check_same_rows(
             ours, theirs = some.weights[found], _decoded(table, held)
             slack = 0 if table.precision is Precision.EXACT else _coarsest_steps(theirs) / 2
             if not _are_as_near(theirs, _rounded(table, grid, ids[found], ours), ours, slack):
-                raise _refusal(f"table {table.name!r}")
+                raise refusal(f"table {table.name!r}")
     # A new model of raw ids has only its shared row, which may be right while all the other rows would be deleted.
     may_delete_all = isinstance(changes, SlotChanges) and not has_any
     if may_delete_all and any(changes.answers_for(ids, rows).any() for ids in origin.list_ids(table)):
-        raise _refusal(f"table {table.name!r}")
-    if deletes and not all(are_shared(changes.extra_among(ids)).all() for ids in origin.list_ids(table)):
-        raise _refusal(f"table {table.name!r}")
+        raise refusal(f"table {table.name!r}")
     return True
+
+
+def check_extra_rows(origin: OriginReader, changes: Changes, extra_rows: str) -> float:
+    """For a shard with no proof. Returns the least id of the rows that it lacks and keeps, and must not grow over.
+
+    A refusal comes before the model is given the run's name, by which a second attach could delete those rows.
+    """
+    pages = (changes.extra_among(ids) for ids in origin.list_ids(changes.table))
+    least = min((int(own.min()) for ids in pages if len(own := ids[~are_shared(ids)])), default=math.inf)
+    if least < math.inf and extra_rows == "refuse":
+        raise ValueError(
+            f"{changes.describe_extra_rows()}, and nothing proves that it descends from the live run: load a "
+            'checkpoint of that run, or attach with extra_rows="keep" if they are another writer\'s'
+        )
+    if least < math.inf and extra_rows == "delete":
+        raise refusal(f"table {changes.table.name!r}")
+    return math.inf if isinstance(changes, SlotChanges) else least
 
 
 def check_same_parts(origin: OriginReader, grid: Grid, table: Table, tower: Weights, parts: Collection[Part]) -> bool:
@@ -102,7 +115,7 @@ def check_same_parts(origin: OriginReader, grid: Grid, table: Table, tower: Weig
     theirs, rounded = _decoded(table, held), _rounded(table, grid, ids, tower)
     for name, columns in parts:
         if theirs.shape != tower.shape or not _are_as_near(theirs[:, columns], rounded[:, columns], tower[:, columns]):
-            raise _refusal(f"the tensor {name!r} of table {table.name!r}")
+            raise refusal(f"the tensor {name!r} of table {table.name!r}")
     return True
 
 
@@ -136,7 +149,7 @@ def _decoded(table: Table, held: list[bytes]) -> Weights:
     return decode(table.format, np.frombuffer(b"".join(rows), np.uint8).reshape(len(rows), -1))
 
 
-def _refusal(what: str) -> ValueError:
+def refusal(what: str) -> ValueError:
     return ValueError(
         f"{what} differs from the cluster's, and nothing proves that it descends from the live run, as when a trainer "
         "restarts without its checkpoint. Load one that this run has saved, and attach before you train or edit it. "

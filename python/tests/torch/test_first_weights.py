@@ -15,8 +15,9 @@ REFUSAL = "restarts without its checkpoint"
 
 @pytest.fixture(scope="module")
 def cluster():
-    tables = [{"name": "items", "format": "fp32", "dimension": 8}]
-    with Cluster(tables + [{"name": name, "format": "fp32", "dense": True} for name in ("alone", "beside")]) as cluster:
+    tables = [{"name": name, "format": "fp32", "dimension": 8} for name in ("items", "frozen")]
+    tables += [{"name": name, "format": "fp32", "dense": True} for name in ("alone", "beside", "trained")]
+    with Cluster(tables) as cluster:
         yield cluster
 
 
@@ -134,3 +135,49 @@ def test_a_transformed_step_may_load_a_save_that_had_no_mirror(transform):
 
     transform(step)(torch.ones(4))
     assert torch.equal(target.weight, checkpoint["weight"])
+
+
+@pytest.mark.parametrize("at_first", ["keep", "refuse"])
+def test_an_empty_vocabulary_gets_no_right_to_the_rows_beyond_it(publisher, at_first):
+    run(publisher, nn.Embedding(50, 8, padding_idx=0), trains=False, other_run="replace")
+    items = nn.Embedding(1, 8, padding_idx=0)
+    with (
+        pytest.raises(ValueError, match="nothing proves that it descends"),
+        freshet.torch.attach(publisher, [], {"items": items}, extra_rows=at_first) as mirror,
+        mirror.step(),
+    ):
+        items.weight.data = torch.cat([items.weight.data, torch.randn(49, 8)])
+    if at_first == "refuse":
+        expect_refusal(publisher, items)
+
+
+def frozen_and_trained():
+    torch.manual_seed(0)
+    return nn.ModuleDict({"frozen": nn.Embedding(50, 8), "trained": nn.Linear(2, 2)})
+
+
+def saved_while_frozen(publisher, model, meanwhile=lambda: None):
+    with freshet.torch.attach(publisher, [], model, other_run="replace") as mirror:
+        meanwhile()
+        with mirror.step():
+            train(model.trained)
+        checkpoint = save(model)
+        train(model)
+    return checkpoint
+
+
+def test_a_copy_of_the_tower_alone_does_not_spoil_the_proof_of_a_frozen_table(publisher):
+    model, restarted = frozen_and_trained(), frozen_and_trained()
+    restarted.load_state_dict(saved_while_frozen(publisher, model, lambda: copy.deepcopy(model.trained)))
+    freshet.torch.attach(publisher, [], restarted).close()
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="1843: the same name could stand for untrained weights")
+@pytest.mark.parametrize("loaded_into", ["a new model", "the model that saved it"])
+def test_a_named_checkpoint_may_always_be_trained_before_attach(publisher, loaded_into):
+    model = frozen_and_trained()
+    checkpoint = saved_while_frozen(publisher, model)
+    model = frozen_and_trained() if loaded_into == "a new model" else model
+    model.load_state_dict(checkpoint)
+    train(model.trained)
+    freshet.torch.attach(publisher, [], model).close()

@@ -1,6 +1,7 @@
 """A tower's own statistics change at each call and differ between ranks. Its checkpoints must be accepted even so."""
 
 import contextlib
+import copy
 
 import pytest
 import torch
@@ -112,3 +113,24 @@ def test_a_module_with_a_sharded_tensor_can_be_saved(tmp_path, monkeypatch):
         assert set(layer.state_dict()) == {"weight", "bias"}
     finally:
         dist.destroy_process_group()
+
+
+@pytest.mark.parametrize("has_parameters", [False, True])
+def test_a_restart_does_not_reset_the_statistics_of_a_batch_norm(has_parameters):
+    def restarted(checkpoint):
+        tower = nn.Sequential(nn.BatchNorm1d(2, affine=False), nn.Linear(2, 1) if has_parameters else nn.Identity())
+        tower.load_state_dict(checkpoint, strict=False)
+        return tower
+
+    tables = [{"name": "tower", "format": "fp32", "dense": True}]
+    with Cluster(tables) as cluster, Publisher(cluster.origin_addresses, "trainer") as publisher:
+        tower = restarted({})
+        with freshet.torch.attach(publisher, [], {"tower": tower}), torch.no_grad():
+            for weight in tower.parameters():
+                weight += 1
+            tower(torch.randn(9, 2) + 2000)
+            checkpoint = copy.deepcopy(tower.state_dict())
+            tower(torch.randn(9, 2) + 2000)
+        with pytest.raises(ValueError, match=f"running_mean.*{REFUSAL}"):
+            freshet.torch.attach(publisher, [], {"tower": restarted(dict(tower.named_parameters()))}).close()
+        freshet.torch.attach(publisher, [], {"tower": restarted(checkpoint)}).close()

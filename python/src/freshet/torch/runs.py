@@ -40,6 +40,8 @@ class _Mark:
     names: dict[str, Set[int]] = field(default_factory=dict)
     #: The weights that the last load has filled.
     loaded: set[str] = field(default_factory=set)
+    #: Whether the last load has filled a normalisation's statistics.
+    has_statistics: bool = False
     #: The run of each open mirror, by the function that hears a save, and says whether it may name that run.
     mirrors: dict[Callable[[], bool], int] = field(default_factory=dict)
     #: The name that the last mirror gave it, and the digests with which that left the weights.
@@ -68,6 +70,14 @@ def weights_of(module: nn.Module) -> dict[str, torch.Tensor]:
         if buffer is not None and buffer.is_floating_point() and name not in module._non_persistent_buffers_set:
             weights[name] = buffer
     return weights
+
+
+def unlearnt_statistics(module: nn.Module) -> list[torch.Tensor]:
+    """Those of a normalisation that are as they were built, and that no load has filled. No proof speaks for them."""
+    if not isinstance(module, _NormBase) or module.running_mean is None or module.running_var is None:
+        return []
+    is_new = not module.running_mean.any() and module.running_var.eq(1).all()
+    return [module.running_mean, module.running_var] if is_new and not _mark_of(module).has_statistics else []
 
 
 def _name_of_this_save(module: nn.Module, own_name: int) -> int:
@@ -219,6 +229,8 @@ def _listen() -> None:
         **kwargs: Any,
     ) -> None:
         load(module, state_dict, prefix, local_metadata, *args, **kwargs)
+        if isinstance(module, _NormBase) and not torch.compiler.is_compiling():
+            _mark_of(module).has_statistics = f"{prefix}running_mean" in state_dict
         if mark := _marks.get(id(module)):
             mark.loaded.clear()
         if given := {name: state_dict[prefix + name] for name in weights_of(module) if prefix + name in state_dict}:

@@ -27,7 +27,7 @@ from freshet.torch.modes import check_one_mode, is_in_eval
 from freshet.torch.record import Facts, Record, options_of
 from freshet.torch.rounding import check_exact
 from freshet.torch.row_sums import RowSums
-from freshet.torch.runs import ModuleLineage, weights_of
+from freshet.torch.runs import ModuleLineage, unlearnt_statistics, weights_of
 from freshet.torch.unsaved import UnsavedBuffers
 from freshet.torch.writes import address_of, writes_to
 
@@ -327,16 +327,23 @@ class Layers:
         return Layout(self.module, self._mirrored).tensors
 
     def _with_descent(self) -> dict[str, torch.Tensor]:
-        """The tensors that need a proof, by name."""
+        """The tensors that need a proof, by name. Those speak for statistics, if there are any."""
         weights = {id(weight) for part in self.module.modules() for weight in weights_of(part).values()}
         by_name = Layout(self.module, self._mirrored).by_name()
-        return {name: each for name, each in by_name.items() if isinstance(each, nn.Parameter) or id(each) in weights}
+        named = {name: each for name, each in by_name.items() if isinstance(each, nn.Parameter) or id(each) in weights}
+        return named or by_name
 
     def parts(self) -> list[Part]:
-        parts, end, with_descent = [], 0, self._with_descent()
+        return self._parts_of(set(self._with_descent().values()))
+
+    def unlearnt_parts(self) -> list[Part]:
+        return self._parts_of({each for part in self.module.modules() for each in unlearnt_statistics(part)})
+
+    def _parts_of(self, tensors: Collection[torch.Tensor]) -> list[Part]:
+        parts, end = [], 0
         for name, tensor in Layout(self.module, self._mirrored).by_name().items():
             start, end = end, end + tensor.numel()
-            if name in with_descent:
+            if tensor in tensors:
                 parts.append(Part(name, slice(start, end)))
         return parts
 
