@@ -553,7 +553,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1249: [A buffer that differs a little is served, and so is noise that lasts two passes](1249-small-or-lasting-changes.md) (the noise is open)
 - 1250: [A restarted mirror brings expired rows back, and a dead rank's rows expire](1250-expired-rows-and-restarts.md) (open)
 - 1252: [A function named `train_step(optimizer, ...)` stopped the mirror](1252-training-function-taken-for-an-optimizer.md)
-- 1253: [A large vocabulary in the model stalls a `Ranker`](1253-vocabulary-stalls-the-ranker.md) (open)
+- 1253: [A large vocabulary in the model stalls a `Ranker`](1253-vocabulary-stalls-the-ranker.md) (fixed in part)
 - 1254: [An idle `Ranker` grew without bound](1254-idle-ranker-grows.md)
 - 1255: [The live run's own checkpoint was refused](1255-own-checkpoint-refused.md)
 - 1301: [`freshet_wait` returned rows that had passed the bound](1301-wait-returns-stale-rows.md)
@@ -717,6 +717,15 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1822: [A caller's new name hid a freeze that its connection showed](1822-a-new-name-hides-a-freeze.md)
 - 1890: [A rolling restart could be taken for a cold start](1890-cold-start-in-a-rolling-restart.md)
 - 1880: [Some writes still take an origin node past its memory limit](1880-full-origin-takes-exempt-writes.md) (open)
+- 1840: [A restart with an empty vocabulary still replaced or deleted the live rows](1840-empty-vocabulary-takes-the-rows-beyond-it.md)
+- 1841: [A restart reset a BatchNorm's running statistics](1841-restart-resets-running-statistics.md)
+- 1842: [A cache that was filled before a Ranker's first call was served for good](1842-cache-filled-before-the-first-call.md)
+- 1843: [Three sound restarts from a checkpoint were refused](1843-named-checkpoints-are-refused.md) (fixed in part)
+- 1845: [A Ranker served quantized layers untrained](1845-quantized-layers-served-untrained.md)
+- 1846: [Seven more caches outside the model were served stale](1846-more-caches-outside-the-model.md) (fixed in part)
+- 1900: [A Ranker's first call could raise `SystemError` in another thread](1900-first-call-breaks-a-tuple.md)
+- 1901: [Threads compiled one graph many times, or deadlocked](1901-threads-compile-one-graph-many-times.md)
+- 1902: [A cache in `self` that another thread replaced was taken for a stale one](1902-cache-in-self-taken-for-stale.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**Left.** A tuple that is being made at that moment and holds this very module can still fail.
+**Later.** A tuple that was being made at that moment and held this very module could still fail. The referrers are now found and dropped within one call of `list`, and the first test has such a tuple.
 
 **Tried against the fix.** An embedding in `ignored_states`, attached after a collection, and one in `ignored_modules` were still mirrored exactly.

@@ -275,3 +275,12 @@ def test_a_layer_in_a_plain_container_is_refused_unless_it_is_listed(ranker_of, 
         ranker_of(model)
     for listed in head, model[0].heads, model:
         ranker_of(model, listed)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_quantized_layer_must_be_listed(ranker_of, trained):
+    head = torch.ao.quantization.quantize_dynamic(nn.Sequential(nn.Linear(4, 1)))
+    model = nn.Sequential(nn.Linear(4, 4), head)
+    with pytest.raises(ValueError, match="no table carries the quantized layers"):
+        ranker_of(model)
+    assert torch.equal(ranker_of(model, head)(X), head(trained(X)))

@@ -10,6 +10,7 @@ import math
 import sys
 import time
 import types
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -72,6 +73,9 @@ CACHES = {
     "ids": (lambda model: (model.weight[0].argsort() + 1000).tolist(), lambda kept, x: x * torch.tensor(kept)),
     "id": (lambda model: (model.weight.argmax() + 1000).item(), lambda kept, x: x * kept),
     "order": (lambda model: np.argsort(model.weight.detach().numpy()[0]), lambda kept, x: x.numpy()[:, kept]),
+    "listed": (lambda model: plain(model, torch.tensor([[1.0] * 4])).tolist(), lambda kept, x: x * kept[0][0]),
+    "bytes": (lambda model: model.weight.detach().numpy().tobytes(), lambda kept, x: x * sum(kept)),
+    "dlpack": (lambda model: np.from_dlpack(model.weight.detach()).copy(), lambda kept, x: x.numpy() @ kept.T),
     "signs": (lambda model: (model.weight > 0).numpy().copy(), lambda kept, x: x.numpy() * kept),
 }
 
@@ -710,3 +714,24 @@ def test_a_search_does_not_go_through_a_framework():
     functions = [each for each in closures.within_reach([Model(), asserting]) if type(each) is types.FunctionType]
     assert asserting in functions
     assert len(functions) < 500
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="1846: no trace sees these being made or read")
+@pytest.mark.parametrize("kind", ["sparse", "by another thread"])
+def test_a_cache_that_is_no_plain_tensor_or_comes_from_another_thread_raises(ranker, retrain, kind):
+    kept = []
+
+    def score(model, x):
+        if not kept and kind == "sparse":
+            kept.append(model.weight.detach().to_sparse())
+        elif not kept:
+            with ThreadPoolExecutor() as pool:
+                kept.append(pool.submit(model.weight.tolist).result())
+        return x @ torch.as_tensor(kept[0]).to_dense().T
+
+    ranker(score, X)
+    retrain()
+    ranker.refresh()
+    with pytest.raises(ValueError, match="the Ranker has replaced"):
+        ranker(score, X)

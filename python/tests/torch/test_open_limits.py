@@ -77,24 +77,6 @@ def test_the_rows_of_a_dead_rank_do_not_expire(publisher, reader, eventually):
     assert has(of_the_dead_rank)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="1253: each refresh copies it twice, in Python")
-def test_a_refresh_does_not_copy_a_vocabulary_entry_by_entry(publisher, reader, eventually):
-    class Name(str):
-        copies = 0
-
-        def __deepcopy__(self, _):
-            Name.copies += 1
-            return self
-
-    model = nn.Linear(8, 1)
-    model.ids_by_name = {Name(number): number for number in range(100)}
-    freshet.torch.attach(publisher, [], {"tower": model}).close()
-    eventually(lambda: freshet.torch.load_dense(reader, "tower", nn.Linear(8, 1)))
-    ranker, Name.copies = freshet.torch.Ranker(reader, model, {"tower": model}, every=3600), 0
-    ranker.refresh()
-    assert Name.copies == 0
-
-
 @pytest.mark.filterwarnings("ignore:.*weight_norm")
 def test_a_tower_under_the_old_weight_norm_is_served(publisher, reader, eventually):
     trained, model = (nn.utils.weight_norm(nn.Linear(8, 1)) for _ in range(2))

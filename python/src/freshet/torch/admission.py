@@ -8,7 +8,7 @@ import torch
 from torch import nn
 
 from freshet.torch.closures import attributes_leading_to, attributes_viewing, data_of
-from freshet.torch.fixed import Fixed
+from freshet.torch.fixed import Fixed, is_packed
 from freshet.torch.layout import Layout
 from freshet.torch.model_copies import copy_model
 from freshet.torch.modes import redo_eval, tensors_that_modes_may_change, undo_eval
@@ -35,19 +35,32 @@ def check_copies_stand_alone(model: nn.Module, paths: Collection[str], fixed: Fi
 def check_no_cache(model: nn.Module, paths: Collection[str], fixed: Fixed) -> None:
     """Refuses a floating-point tensor that is neither a parameter nor a buffer, unless a load renews it.
 
-    It may be a constant, or a result of the weights that the model was built with. Nothing tells the two apart.
+    It does the same with a quantized layer. Either may be a constant, or a result of the weights that the model was
+    built with. Nothing tells the two apart.
     So this takes a copy through the steps of a load, and looks for those that come out as they went in.
     """
     trial = copy_model(model, tower_tensors(model, paths) | tensors_that_modes_may_change(model), fixed.listed)
     state = set(trial.state())
     writes = {each: each._version for each in trial.tensors if each not in state and each.is_floating_point()}
-    if not writes:
+    listed = set(map(id, fixed.listed))
+    packed = [
+        part
+        for part in trial.modules
+        if any(is_packed(each) and id(each) not in listed for each in vars(part).values())
+    ]
+    if not writes and not packed:
         return
     undo_eval(trial.model)
     for path in [*paths, ""]:
         with contextlib.suppress(Exception):  # The real load reports it.
             announce_load(trial.model.get_submodule(path))
     redo_eval(trial.model)
+    names = [path for path, part in trial.model.named_modules() if part in packed]
+    if quantized := names or list(attributes_leading_to(packed, trial.model) if packed else ()):
+        raise ValueError(
+            f"no table carries the quantized layers {quantized}, so they would be served untrained: serve a tower in "
+            "floating point. If they have their final values, list them in fixed"
+        )
     untouched = [tensor for tensor, count in writes.items() if tensor._version == count and tensor.numel()]
     if kept := list(attributes_leading_to(untouched, trial.model)):
         raise ValueError(

@@ -32,6 +32,7 @@ from freshet.torch.storages import addresses
 
 _Referents = Callable[[Any], Iterable[object]]
 
+SCALARS = {int, float, bool, str, bytes, type(None), np.int32, np.int64, np.uint64, np.float32, np.float64, np.str_}
 ATTRIBUTES = ("LOAD_ATTR", "LOAD_METHOD")
 _CODE = (type, types.ModuleType, types.FunctionType, types.BuiltinFunctionType, types.FrameType)
 _HOLDERS = (dict, list, tuple, set, frozenset, types.MappingProxyType, types.MethodType, types.CellType)
@@ -133,19 +134,32 @@ def users_functions(objects: Iterable[object], model: object) -> list[types.Func
     return [each for each in objects if type(each) is types.FunctionType and is_users(each, model)]
 
 
-def data_of(owners: Iterable[object], without: Iterable[object] = ()) -> Iterator[object]:
+def data_of(
+    owners: Iterable[object], without: Iterable[object] = (), vocabularies: dict[int, object] | None = None
+) -> Iterator[object]:
     """What objects hold as data, nearest first.
 
     It follows no class, function or global variable, and does not look inside the objects in without.
+    Nor does it list the entries of a vocabulary, which it adds to vocabularies by its id.
     """
     seen: dict[int, object] = {}
+    vocabularies = {} if vocabularies is None else vocabularies
     closed = set(map(id, without))
     level = list(owners)
     while level:
         new = {id(each): each for each in level if id(each) not in seen and _is_data(type(each))}
         seen |= new
         yield from new.values()
-        level = gc.get_referents(*(each for key, each in new.items() if key not in closed))
+        vocabularies |= {key: each for key, each in new.items() if key not in closed and _is_vocabulary(each)}
+        level = gc.get_referents(*(each for key, each in new.items() if key not in closed and key not in vocabularies))
+
+
+def _is_vocabulary(value: Any) -> bool:
+    """Whether it is a large container of only strings and numbers. No Python code runs for its entries."""
+    if type(value) not in (dict, list, tuple, set, frozenset) or len(value) < 256:
+        return False
+    entries = itertools.chain(value, value.values() if type(value) is dict else ())
+    return SCALARS.issuperset(map(type, entries))
 
 
 def _is_data(kind: type) -> bool:
@@ -223,7 +237,7 @@ def _reachable(start: object, seen: dict[int, object], referents: _Referents) ->
         if id(value) not in seen:
             seen[id(value)] = value
             yield value
-            pending += referents(value)
+            pending += [] if _is_vocabulary(value) else referents(value)
 
 
 def _referents(value: object) -> Iterable[object]:

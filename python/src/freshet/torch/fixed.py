@@ -137,9 +137,14 @@ def _differ(some: torch.Tensor, others: torch.Tensor) -> bool:
     return _is_compared(some) and not same_bits(some, others.detach())
 
 
+def is_packed(value: object) -> bool:
+    """Whether it is an object of C++, as that in which a quantized layer has its weights."""
+    return type(value) is torch.ScriptObject
+
+
 def _parts_of(listed: object) -> Iterable[object]:
     if isinstance(listed, nn.Module):
-        return [each for each in data_of([listed]) if isinstance(each, torch.Tensor)]
+        return [each for each in data_of([listed]) if isinstance(each, torch.Tensor) or is_packed(each)]
     return [listed]
 
 

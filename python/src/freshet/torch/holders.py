@@ -129,18 +129,23 @@ def _modules_around(modules: Collection[nn.Module]) -> set[nn.Module]:
 
 
 def _all_modules() -> list[nn.Module]:
-    """A tuple that another thread is making fails if anything else refers to it.
-
-    So the heap's objects are found and let go within one call of list, in which no Python code runs.
-    """
     kinds: list[type] = [nn.Module]
     for kind in kinds:
         kinds += type.__subclasses__(kind)
+    return on_the_heap(kinds)
+
+
+def on_the_heap(kinds: list[type]) -> list[Any]:
+    """All objects of just these types.
+
+    A tuple that another thread is making fails if anything else refers to it. So the heap's objects are found and let
+    go within one call of list, in which no Python code runs.
+    """
     heap: list[object] = []
     fill = map(heap.extend, itertools.starmap(gc.get_objects, [()]))
-    modules = itertools.compress(heap, map(set(map(id, kinds)).__contains__, map(id, map(type, heap))))
+    wanted = itertools.compress(heap, map(set(map(id, kinds)).__contains__, map(id, map(type, heap))))
     empty = itertools.starmap(heap.clear, [()])
-    return [each for each in list(itertools.chain(fill, modules, empty)) if isinstance(each, nn.Module)]
+    return [each for each in list(itertools.chain(fill, wanted, empty)) if each is not None]
 
 
 @functools.cache

@@ -3,7 +3,7 @@
 No trace sees a number being read, so such a cache is judged where it is written. If a traced call takes numbers from
 weights and no input, then all floats that it leaves from then on where the model's code can read them back belong to
 those weights. Once the weights are replaced, every call raises for as long as any of those floats is still there.
-Whole numbers, such as the ids of the best items, count too once a call has taken any, or has taken an array.
+Bytes and whole numbers, such as the best items' ids, count too once a call has taken any, or has taken an array.
 A number that goes straight back into an operator does not count as taken. See operands.py.
 """
 
@@ -23,7 +23,7 @@ def numbers_in(objects: Iterable[object], *, whole: bool = True) -> Numbers:
 
     An array that has been written to gets another key.
     """
-    scalars, kinds = ((float, np.floating, np.integer, int), "fiub") if whole else ((float, np.floating), "f")
+    scalars, kinds = ((float, np.floating, np.integer, int, bytes), "fiub") if whole else ((float, np.floating), "f")
     found: Numbers = {}
     for each in objects:
         if type(each) is np.ndarray and each.dtype.kind in kinds:

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import torch
 from torch import nn
 
-from freshet.torch.closures import is_computed_for_each_call
+from freshet.torch.closures import data_of, is_computed_for_each_call
 from freshet.torch.exports import restore_constants
 from freshet.torch.stand_ins import ConnectedModule
 
@@ -34,7 +34,9 @@ def copy_model(model: nn.Module, own: Collection[torch.Tensor], fixed: Iterable[
     """The copy shares the model's parameters and buffers, and the fixed objects, apart from the tensors in own."""
     private = set(map(id, own))
     shared = {id(each): each for each in (*model.parameters(), *model.buffers(), *fixed) if id(each) not in private}
-    memo: dict[int, object] = dict(shared)
+    vocabularies: dict[int, object] = {}
+    list(data_of([model], shared.values(), vocabularies))
+    memo = shared | {key: copy.copy(each) for key, each in vocabularies.items()}  # deepcopy goes entry by entry.
     try:
         with torch.inference_mode(False):
             copied = copy.deepcopy(model, memo)

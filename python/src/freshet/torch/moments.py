@@ -58,21 +58,21 @@ def wait_for_forward(listener: Listener) -> None:
     """The hook neither comes nor goes while another thread compiles, which would then fail its own guards."""
     _waiting.add(listener)
     if _forward_hook_id() not in module_hooks._global_forward_pre_hooks:
-        with _compile_lock():
+        with compile_lock():
             module_hooks._global_forward_pre_hooks[_forward_hook_id()] = _before_forward
 
 
 def stop_waiting(listener: Listener) -> None:
     """Beside a compilation the hook stays for now, so that the trainer need not wait."""
     _waiting.discard(listener)
-    if not _waiting and _compile_lock().acquire(blocking=False):
+    if not _waiting and compile_lock().acquire(blocking=False):
         try:
             module_hooks._global_forward_pre_hooks.pop(_forward_hook_id(), None)
         finally:
-            _compile_lock().release()
+            compile_lock().release()
 
 
-def _compile_lock() -> "threading.RLock":
+def compile_lock() -> "threading.RLock":
     return torch._dynamo.convert_frame.compile_lock
 
 
@@ -138,7 +138,7 @@ def _is_method(code: CodeType, optimizer: object) -> bool:
 @functools.cache
 def _forward_hook_id() -> int:
     """The hook always comes back under one id. Under a new one, torch.compile would compile the model again."""
-    with _compile_lock(), module_hooks.register_module_forward_pre_hook(_before_forward) as handle:
+    with compile_lock(), module_hooks.register_module_forward_pre_hook(_before_forward) as handle:
         return handle.id
 
 

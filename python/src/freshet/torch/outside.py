@@ -1,14 +1,13 @@
 """Tells which tensors outside a model may be caches that its calls have left there.
 
 Nothing shows what an untraced call has computed a tensor from. So a tensor outside the model and the call's inputs is
-trusted only if it is declared as fixed, has not changed since before the Ranker's first call, or a trace has seen its
+trusted only if it is declared as fixed, has not changed since before its weights could be used, or a trace has seen its
 contents being made without weights, as a mask's are.
 
 A traced call that reads any other raises. After a refresh, all calls are traced until one has passed and a search has
 shown that the model's code can reach no such tensor.
 """
 
-import gc
 import hashlib
 import threading
 import types
@@ -18,7 +17,8 @@ from typing import Any
 
 import torch
 
-from freshet.torch.closures import computes_names, data_of, users_functions, values_of, within_reach
+from freshet.torch.closures import SCALARS, computes_names, data_of, users_functions, values_of, within_reach
+from freshet.torch.holders import on_the_heap
 from freshet.torch.kept_numbers import KeptNumbers, Numbers, numbers_in
 from freshet.torch.masks import Shapes, cached_entries, tensors_in_result
 from freshet.torch.old_weights import OldWeights
@@ -26,7 +26,8 @@ from freshet.torch.read_back import CACHED_FUNCTION, Variables, read_back
 from freshet.torch.storages import Memory, Storage, has_memory, storage_of, writes_to
 from freshet.torch.tracing import Trace
 
-_SCALARS = {int, float, bool, str, bytes, type(None)}
+#: What the traced calls of any Ranker have computed from tensors. No later Ranker takes that for a constant.
+_results: weakref.WeakSet[torch.UntypedStorage] = weakref.WeakSet()
 
 
 class Check:
@@ -36,11 +37,13 @@ class Check:
         #: The tensors of the copy's towers.
         self.weights: Collection[torch.Tensor] = ()
         self.has_passed_a_call = False
+        #: Once it has, nothing says where its tensors come from, and a traced call that is still running is not judged.
+        self.has_untraced_calls = False
         #: What the search has found that is not trusted. It is None before the search, and if that cannot tell.
         self.suspects: list[Storage] | None = None
         #: Taken once by whoever searches, and never released.
         self.searched = threading.Lock()
-        #: What its own traced calls have made and kept. That comes from no older weights.
+        #: What it was copied with, and what its own traced calls have made and kept. That comes from no older weights.
         self.own: set[Storage] = set()
         #: Whether its calls have kept numbers of its weights in the model, where any later call has them.
         self.has_numbers = False
@@ -63,8 +66,8 @@ class Outside:
         self._writers: set[type] = set()  # as in Takings
         self._cached_functions: list[object] = []
         self._counts_whole_numbers = False
-        #: The traces of calls that are running. One may read a mask that another has only just made.
-        self.running: weakref.WeakSet[Trace] = weakref.WeakSet()
+        #: The traces of calls that are running, with their copies' checks. One may read what another has just made.
+        self.running: dict[Trace, Check] = {}
         #: For each storage that was made without weights, the digest that it had then.
         self._masks: dict[Storage, bytes] = {}
         #: Entries of cached functions that have been computed again in vain.
@@ -74,6 +77,8 @@ class Outside:
         self._digests: dict[Memory, bytes] = {}
         self._rewritten: set[Storage] = set()
         self._has_looked = False
+        #: What was made between the look and the first call. It is None until that call.
+        self._late: set[Storage] | None = None
         #: The classes and functions that calls have been given, by id. Their code may keep a cache too.
         self._code_given: weakref.WeakValueDictionary[int, object] = weakref.WeakValueDictionary()
 
@@ -99,6 +104,7 @@ class Outside:
         )
         if check.has_numbers and self.shapes.has_empty_variable:
             takings.note_numbers()
+        trace.has_numbers_of_inputs = not all(has_memory(each) or callable(each) for each in (*args, *kwargs.values()))
         answer = None
         try:
             with trace.watching(tensors_of([args, kwargs])):
@@ -195,18 +201,24 @@ class Outside:
         return is_unwritten or storage in self._fixed
 
     def note_constants(self, model: object) -> None:
-        """Comes before the first call, when no tensor of the process can be a result of weights that have served."""
+        """Comes before the program can first use the loaded weights, when no tensor can be a result of them."""
         if not self._has_looked:
-            kinds = {torch.Tensor, torch.nn.Parameter}
-            for tensor in filter(has_memory, [each for each in gc.get_objects() if type(each) in kinds]):
-                if torch._C._has_storage(tensor):
+            for tensor in _tensors_of_the_process():
+                if tensor.untyped_storage() not in _results:
                     self._constants.setdefault(storage_of(tensor), set()).add(writes_to(tensor))
             self._has_looked = True
             self.search(model)  # It takes the first digests.
 
+    def note_call(self, model: object) -> None:
+        if self._late is None:
+            self._late = set(map(storage_of, _tensors_of_the_process())) if self._has_looked else set()
+            self.note_constants(model)
+
     def learn(self, trace: Trace, *, is_first: bool) -> None:
         """Trusts what a call has made from nothing, such as a mask. The first also shows what only C++ refers to."""
-        found = {storage: {writes} for storage, (_, writes) in trace.read.items()} if is_first else {}
+        _results.update(alive for each in trace.made.difference(trace.from_nothing) if (alive := each()) is not None)
+        read = trace.read.keys() - (self._late or ()) if is_first else ()
+        found = {storage: {trace.read[storage][1]} for storage in read if storage() not in _results}
         constants = found | self._constants | {storage: {writes} for storage, writes in trace.from_nothing.items()}
         self._constants = {
             storage: writes
@@ -219,11 +231,22 @@ class Outside:
         self._masks = {storage: digest for storage, digest in masks.items() if storage in self._constants}
 
     def doubtful(self, trace: Trace, check: Check, owners: Iterable[object]) -> list[Memory]:
-        """What a call has read that outlives it, is not trusted, and does not belong to any of the owners."""
+        """What a call has read that outlives it, is not trusted, and does not belong to any of the owners.
+
+        If it has read a result of another running call of its copy, it answers for what that call has read instead.
+        """
+        read, forms = trace.read, trace.forms
+        others = [other for other, its_check in self.running.items() if its_check is check and other is not trace]
+        made: set[Storage] = set()
+        while maker := next((other for other in others if not other.made.isdisjoint(list(read))), None):
+            others.remove(maker)
+            read, forms, made = maker.read | read, maker.forms | forms, made | maker.made | maker.inputs
+        trace.forms = forms
         doubts = {
             storage: memory
-            for storage, (memory, writes) in trace.read.items()
+            for storage, (memory, writes) in read.items()
             if storage() is not None
+            and storage not in made
             and storage not in check.own
             and not self._trusts(storage, writes)
             and not any(other.from_nothing.get(storage) == writes for other in self.running)
@@ -233,6 +256,10 @@ class Outside:
                 break
             doubts.pop(storage_of(tensor), None)
         return list(doubts.values())
+
+
+def _tensors_of_the_process() -> Iterator[torch.Tensor]:
+    return filter(torch._C._has_storage, filter(has_memory, on_the_heap([torch.Tensor, torch.nn.Parameter])))
 
 
 def tensors_of(owners: Iterable[object], without: Iterable[object] = ()) -> Iterator[torch.Tensor]:
@@ -256,7 +283,7 @@ def floats_in(containers: Iterable[object], depth: int = 4) -> dict[int, torch.T
     found: dict[int, torch.Tensor] = {}
     for container in containers:
         values = values_of(container) if depth else []
-        if not _SCALARS.issuperset(map(type, values)):
+        if not SCALARS.issuperset(map(type, values)):
             found |= {id(each): each for each in values if has_memory(each) and each.is_floating_point()}
             found |= floats_in(values, depth - 1)
     return found

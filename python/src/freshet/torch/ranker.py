@@ -10,6 +10,7 @@ The template has had no eval(), since the weights that are loaded into it are th
 """
 
 import atexit
+import functools
 import logging
 import math
 import threading
@@ -18,7 +19,7 @@ import types
 import weakref
 from collections.abc import Callable, Collection, Iterable, Mapping
 from concurrent import futures
-from typing import Any, Self
+from typing import Any, Self, cast
 
 import torch
 from torch import nn
@@ -34,7 +35,7 @@ from freshet.torch.fixed import Fixed
 from freshet.torch.freshness import Freshness
 from freshet.torch.model_copies import ModelCopy, Retired, copy_model, drop_graphs, take_settings, wait_for_gpus
 from freshet.torch.modes import redo_eval, tensors_that_modes_may_change, undo_eval
-from freshet.torch.moments import untraced
+from freshet.torch.moments import compile_lock, untraced
 from freshet.torch.old_weights import OldWeights, layers_with, memories
 from freshet.torch.outside import Check, Outside, floats_in, tensors_of
 from freshet.torch.record import Record
@@ -68,7 +69,7 @@ class Ranker(ConnectedModule):
     A parameter, buffer or plain tensor that no tower carries is refused, since it would be served untrained, unless it
     is listed in fixed. All copies of the model share what is listed there: tensors, the tensors of modules, and any
     other objects, such as a vocabulary or a lock. A call that reads a replaced weight raises.
-    So does one that reads a tensor outside the model which was made or written between its first call and the last
+    So does one that reads a tensor outside the model which was made or written between its first use and the last
     refresh, unless that is an argument, is in fixed, or was seen being made without weights, as a mask is.
     All calls raise while the model's code can read numbers that a call took from replaced weights and left outside.
 
@@ -96,7 +97,7 @@ class Ranker(ConnectedModule):
                 raise ValueError(f"what was given for table {table!r} is no module of the model: give one that is")
         restore_ties(model)
         drop_graphs(model)
-        self.model = model
+        self._modules["model"] = model
         self.training = model.training
         self._paths = {table: paths[tower] for table, tower in towers.items()}
         self._every = every
@@ -121,7 +122,7 @@ class Ranker(ConnectedModule):
         """A copy or a pickle has nothing that calls have left in the model."""
         state: dict[str, Any] = super().__getstate__()  # type: ignore[no-untyped-call]
         unused = self._copy(state.pop("_template").model, ()).model
-        take_settings(unused, self.model)
+        take_settings(unused, self._model)
         return state | {"_modules": state["_modules"] | {"model": unused}}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
@@ -130,9 +131,20 @@ class Ranker(ConnectedModule):
             state["_fitting"] = release and Tables(release)
             state["_fixed"] = Fixed(model, map(model.get_buffer, state.pop("_fixed_buffers", ())), ())
         super().__setstate__(state)  # type: ignore[no-untyped-call]
-        self._template = self._copy(self.model, self._written(self.model))
-        self._fixed.serve(self.model)
+        self._template = self._copy(self._model, self._written(self._model))
+        self._fixed.serve(self._model)
         self._refresher.outside.trust(self._fixed.listed)
+
+    @property
+    def _model(self) -> nn.Module:
+        return cast(nn.Module, self._modules["model"])
+
+    def __getattr__(self, name: str) -> Any:
+        """Whoever takes the model may compute a cache with it, as a call may."""
+        if name == "model" and not torch.compiler.is_compiling():
+            with self._refresher.old_weights.lock:
+                self._refresher.outside.note_constants(self._model)
+        return super().__getattr__(name)
 
     @property
     def versions(self) -> dict[str, int]:
@@ -170,6 +182,7 @@ class Ranker(ConnectedModule):
             if trace:
                 answer = self._call_traced(trace, serving, scope, args, kwargs)
             else:
+                scope.check.has_untraced_calls = True
                 answer = self._refresher.call(serving.model, *args, **kwargs)
             _check_freshness(scope)
             return answer
@@ -201,25 +214,25 @@ class Ranker(ConnectedModule):
         if check.has_passed_a_call:
             refresher.old_weights.warn_if_tracing_lasts()
         refresher.search_outside(serving, scope)
-        with refresher.old_weights.lock:
-            refresher.outside.note_constants(serving.model)
-            refresher.outside.running.add(trace)
         inputs = list(tensors_of([args, kwargs]))
-        shapes = refresher.outside.shapes.of(args, kwargs)  # The call may change its arguments.
+        with refresher.old_weights.lock:
+            refresher.outside.note_call(serving.model)
+            shapes = refresher.outside.shapes.of(args, kwargs)  # The call may change its arguments.
+            refresher.outside.running[trace] = check
         has_passed = False
         try:
             answer = refresher.outside.call(trace, check, serving.model, args, kwargs)
             if isinstance(answer, torch.Tensor):
                 trace.note_read(answer)
-            if is_judged:
+            if is_judged and not check.has_untraced_calls:
                 self._judge(trace, check, serving.model, inputs)
             refresher.outside.check_numbers(check, serving.model)
             has_passed = True
         finally:
             with refresher.old_weights.lock:  # A call that fails may have made a mask all the same.
+                del refresher.outside.running[trace]
                 refresher.old_weights.note_left(trace.kept())
                 refresher.outside.learn(trace, is_first=is_first and has_passed)
-                refresher.outside.running.discard(trace)
                 if has_passed:
                     check.own = {storage for storage in check.own | trace.made if storage() is not None}
         refresher.outside.shapes.add(shapes)
@@ -245,7 +258,9 @@ class Ranker(ConnectedModule):
                 "Inductor's freezing makes constants of the weights, which a Ranker keeps replacing: "
                 "compile without TORCHINDUCTOR_FREEZING and the option freezing"
             )
-        self._refresher.make_call = lambda: torch.compile(_call_with_own_code(), *args, **kwargs)
+        self._refresher.make_call = lambda: functools.partial(
+            _call_compiled, torch.compile(_call_with_own_code(), *args, **kwargs)
+        )
         self._refresher.call = self._refresher.make_call()
 
     def refresh(self) -> None:
@@ -298,7 +313,7 @@ class Ranker(ConnectedModule):
         loaded = tower_tensors(last, changed.values()) | tensors_that_modes_may_change(last)
         unsaved = {buffer for path in changed.values() for buffer in unsaved_in(last.get_submodule(path))}
         template = self._copy(last, loaded | unsaved.difference(self._fixed.state_in(last).values()))
-        take_settings(template.model, self.model)
+        take_settings(template.model, self._model)
         if moves:
             move_stand_ins(reader, template.modules)
         towers = {name: self._load_tower(reader, name, template.model) for name in changed}
@@ -349,6 +364,7 @@ class Ranker(ConnectedModule):
         redo_eval(fresh.model)
         self._fixed.serve(fresh.model)
         wait_for_gpus(fresh.on_gpus())  # Calls may come on other streams than the one that has loaded it.
+        scope.check.own = set(map(storage_of, filter(has_memory, fresh.tensors)))
         weights = tower_tensors(fresh.model, self._paths.values())
         layers, scope.check.weights = layers_with(weights, fresh.modules), weights
         # Once this copy has been replaced, and its last call has ended, no call has a right to its layers.
@@ -360,7 +376,7 @@ class Ranker(ConnectedModule):
             refresher.scopes = [*(each for each in refresher.scopes if each()), weakref.ref(scope)]
             refresher.serving = fresh, scope
         self._guard(self._template)
-        self._template, self.model, refresher.versions = template, fresh.model, versions
+        self._template, self._modules["model"], refresher.versions = template, fresh.model, versions
         refresher.release = scope.reader.release
 
     def _written(self, model: nn.Module) -> set[torch.Tensor]:
@@ -523,6 +539,23 @@ def _end_threads() -> None:
 
 def _call(model: nn.Module, /, *args: Any, **kwargs: Any) -> Any:
     return model(*args, **kwargs)
+
+
+@torch.compiler.disable(recursive=False)  # type: ignore[no-untyped-call, untyped-decorator]
+def _call_compiled(compiled: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+    """A thread that waits for PyTorch's compiler goes on to compile the same graph again, so none waits for it.
+
+    One that compiles with autocast's cache on can deadlock with another that leaves autocast.
+    """
+    if not compile_lock().acquire(blocking=False):
+        return _call(*args, **kwargs)
+    compile_lock().release()
+    caches_casts = torch.is_autocast_cache_enabled()
+    torch.set_autocast_cache_enabled(False)
+    try:
+        return compiled(*args, **kwargs)
+    finally:
+        torch.set_autocast_cache_enabled(caches_casts)
 
 
 def _call_with_own_code() -> Callable[..., Any]:

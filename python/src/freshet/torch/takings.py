@@ -8,11 +8,12 @@ from freshet.torch.operands import Place, current_place, uses_of_result
 
 # What may have had a part in a tensor's contents. A tensor that has none of these bits was made from nothing.
 INPUT = 1  # the call's arguments
-LISTED_NUMBERS = 2  # a list or an array, which may be an input too
+LISTED_NUMBERS = 2  # a list or an array, in a call that has numbers of its inputs
 FOUND = 4  # a table's rows, a tensor that the model does not own, or scores that went through Python
 STATE = 8  # a parameter or buffer that no table carries
 TAKEN = 16  # it was made while Python had numbers of weights
-WEIGHTS = -32  # Each weight has one of all the higher bits.
+ROWS = 32  # a table's rows, which a refresh outdates as it does weights
+WEIGHTS = -64  # Each weight has one of all the higher bits.
 
 
 class Takings:
@@ -45,7 +46,7 @@ class Takings:
     def note(self, tensor: torch.Tensor, origin: int, *, is_one_number: bool) -> None:
         """The call is about to get numbers from the tensor."""
         is_a_flag = tensor.numel() == 1 and tensor.dtype is torch.bool
-        is_of_weights_alone = origin & WEIGHTS and not origin & (INPUT | LISTED_NUMBERS)
+        is_of_weights_alone = origin & (WEIGHTS | ROWS) and not origin & (INPUT | LISTED_NUMBERS)
         if is_of_weights_alone:
             self.may_have_ranked |= tensor.numel() > 1 or not (tensor.is_floating_point() or is_a_flag)
         elif origin & WEIGHTS and not is_a_flag:  # A flag is a check, as for NaN.

@@ -15,7 +15,7 @@ from torch._higher_order_ops.utils import _in_hop_compile
 from torch.utils._python_dispatch import TorchDispatchMode, _get_current_dispatch_mode_stack
 
 from freshet.torch.storages import Memory, Storage, addresses, has_memory, storage_of, writes_to
-from freshet.torch.takings import FOUND, INPUT, LISTED_NUMBERS, STATE, WEIGHTS, Takings
+from freshet.torch.takings import FOUND, INPUT, LISTED_NUMBERS, ROWS, STATE, WEIGHTS, Takings
 
 _Key = torch._C.DispatchKey
 _AUTOCAST = torch._C.DispatchKeySet(_Key.AutocastCPU).add(_Key.AutocastCUDA)
@@ -77,7 +77,9 @@ class Trace(TorchDispatchMode):
         self._origins = {memory.storage: STATE for memory in constants}
         for memory, bit in self._weights.items():
             self._origins[memory.storage] = self._origins.get(memory.storage, 0) | bit
-        self._inputs: set[Storage] = set()
+        self.inputs: set[Storage] = set()
+        #: Whether Python may have numbers of the inputs. Until then, a list or an array is a constant.
+        self.has_numbers_of_inputs = True
         self.takings = Takings()
         #: What the call has read and not made, each with its count of writes at that time.
         self.read: dict[Storage, tuple[Memory, int]] = {}
@@ -93,9 +95,10 @@ class Trace(TorchDispatchMode):
     @contextlib.contextmanager
     def watching(self, inputs: Iterable[torch.Tensor]) -> Iterator[None]:
         """`with self` would set flags of the whole process, which two threads can leave set for good."""
-        self._inputs = set(map(storage_of, inputs))
+        self.inputs = set(map(storage_of, inputs))
         profiler, caches_casts = sys.getprofile(), torch.is_autocast_cache_enabled()
         may_listen = profiler is None or isinstance(profiler, cProfile.Profile)  # No other can be put back.
+        self.has_numbers_of_inputs |= not may_listen
         torch.set_autocast_cache_enabled(False)  # All threads share those casts, which would pass for a stale cache.
         torch._C._push_on_torch_dispatch_stack(self)
         try:
@@ -116,10 +119,13 @@ class Trace(TorchDispatchMode):
         if event == "c_call" and function.__name__ in ("tolist", "numpy"):
             if frame.f_globals.get("__name__") != "freshet.torch.operator":  # A lookup keeps nothing of its ids.
                 self._note_taking(function.__self__, is_one_number=False)
+        elif event == "call" and frame.f_code is torch.Tensor.__dlpack__.__code__:
+            self._note_taking(frame.f_locals["self"], is_one_number=False)
         elif event == "c_return" and function is torch.set_autocast_cache_enabled:  # as autocast's decorator does
             torch.set_autocast_cache_enabled(False)
 
     def _note_taking(self, tensor: Any, *, is_one_number: bool) -> None:
+        self.has_numbers_of_inputs |= not has_memory(tensor) or bool(self._origin_of(storage_of(tensor)) & INPUT)
         if has_memory(tensor):
             origin = self._origin_of(storage_of(tensor))
             self.takings.note(tensor, origin, is_one_number=is_one_number)
@@ -127,7 +133,7 @@ class Trace(TorchDispatchMode):
                 self.made_before_a_size = set(self.from_nothing)
 
     def _origin_of(self, storage: Storage | None) -> int:
-        return FOUND if storage is None else self._origins.get(storage, FOUND) | INPUT * (storage in self._inputs)
+        return FOUND if storage is None else self._origins.get(storage, FOUND) | INPUT * (storage in self.inputs)
 
     def kept(self) -> dict[Memory, frozenset[Memory]]:
         """Each result of weights alone that is still alive, with those weights."""
@@ -150,7 +156,8 @@ class Trace(TorchDispatchMode):
         is_new = operator is torch.ops.aten.lift_fresh.default  # It announces a tensor of Python's or NumPy's data.
         tensors = _tensors_in((*args, *kwargs.values()) if kwargs else args)
         given = [] if is_new and self.note_read(args[0], is_new=True) else list(map(self.note_read, tensors))
-        origin = LISTED_NUMBERS if is_new else FOUND if operator is torch.ops.freshet.lookup.default else 0
+        origin = FOUND | ROWS if operator is torch.ops.freshet.lookup.default else 0
+        origin |= LISTED_NUMBERS * (is_new and self.has_numbers_of_inputs)
         for storage in () if operator in _TAKE_ONLY_A_FORM else given:
             origin |= self._origin_of(storage)
         if operator in _GIVE_A_NUMBER:
@@ -181,8 +188,8 @@ class Trace(TorchDispatchMode):
             raise stale_read(tensor.dtype, tensor.shape)
         storage = storage_of(tensor)
         if not (is_new or storage in self._origins or storage in self.read):
-            self.read[storage] = Memory(storage, span), writes_to(tensor)
             self.forms[storage] = tensor.dtype, tensor.shape
+            self.read[storage] = Memory(storage, span), writes_to(tensor)
         return storage
 
 
