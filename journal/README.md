@@ -217,6 +217,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Separate machines](separate-machines.md)
 - [Three million rows a second](three-million-rows.md)
 - [Toward the full rate](the-full-rate.md)
+- [Where the time goes at three million rows a second](where-the-time-goes-at-three-million.md)
 - [Late runs after the work on speed](late-runs-after-the-speed-work.md)
 - [Where the time goes](where-the-time-goes.md)
 - [A scenario of a thousand trainers](a-scenario-of-a-thousand-trainers.md)

@@ -193,10 +193,27 @@ This too was written before any machine was borrowed for it.
 Bug 1910 was reproduced on one machine with a host, and fixed. But what limited the connection was only inferred. The division of the links and the store's tombstones have changed too.
 **Do the relays now keep up, and does the budget still hold with 24 senders?** The scenario and the machines' sizes stay.
 
+## Run 8: fresh, once it has settled
+
+The program was `ce49b0dd`, on new machines that had no AVX-512. So **the two runs do not show what the fix gained.** It took 72 core-hours. **It failed. No row was lost or wrong** in 68.0 million that were checked, and the fullest window was 0.85 of the budget.
+The worst origin machine lost 17% of its time, the worst relay 62% and the worst plain host 30%. The lab called the run void too, since that relay's machine was 90% busy.
+
+| | before the faults | whole run | limit |
+|---|---|---|---|
+| rows a second acknowledged | 3.06 million | 99.8% | 98% |
+| publish p99 | **430 ms** | 884 ms | 250 ms before |
+| mean staleness in the worst region | 0.13 s | 0.32 s | 0.3 s before |
+| longest stall of a publish | | 2.1 s | 3 s |
+| other nodes that dropped out | | **2** | 0 |
+| µs a row at the origin | 20.3 | 19.7 | |
+
+Both nodes that dropped out were relays that lost about 60% of their time, and had no CPU left. No relay with idle cores fell behind its sibling. But only two sound ones stood by, for 15 s each, so the fix of bug 1910 was hardly tried.
+The minute of warm-up, which the figures leave out, was far worse than in run 7: see [bug 1911](bugs/1911-groups-move-in-a-storm-at-the-start.md). [Where the time went](where-the-time-goes-at-three-million.md) has the table.
+
 ## Where the steps stand
 
-**No step has passed.** We spent the machines on two runs at the full rate, so the first step was not played again, and ten million has never run on the rebuilt code.
-In hindsight the second run came too soon: its changes were twenty minutes old, and one was wrong. The same hours would have paid for both smaller steps.
+**No step has passed.** The full rate has not been run since run 6, and ten million has never run on the rebuilt code.
+In hindsight run 6 came too soon: its changes were twenty minutes old, and one was wrong. The same hours would have paid for both smaller steps.
 
 | step | outcome |
 |---|---|

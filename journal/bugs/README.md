@@ -642,6 +642,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1332: [Slow hosts' backlogs make a relay stop for memory](1332-slow-hosts-fill-their-relays-memory.md)
 - 1790: [A host whose card has room for twice its blocks never catches up](1790-four-rounds-crowd-each-other-out.md)
 - 1910: [A relay that stood by fell behind until it refused, with idle cores](1910-standing-by-relay-falls-behind-on-a-full-network.md)
+- 1911: [Groups move in a storm when trainers start at their full rate](1911-groups-move-in-a-storm-at-the-start.md) (open)
 - 1791: [A round waits for a ping after every few small tables](1791-round-waits-between-small-tables.md)
 - 1341: [A stalled group stopped its leader's other groups](1341-stalled-group-stops-its-leaders-other-groups.md)
 - 1342: [Two slow followers starved the few groups that needed them](1342-slow-followers-starve-groups.md) (fixed in part)
