@@ -32,13 +32,14 @@ type place struct {
 	queued chan struct{}
 	// overtaken is nil unless the batch is a load. It has an entry for each group, which is under the lock of that group's lane.
 	overtaken []overtaken
+	own       ownIDs
 }
 
 // take gives a batch its place, which it must give back by release. table is the name that the catalog records.
 func (o *order) take(table string, isLoad bool, groups int) *place {
 	p := &place{table: table, queued: make(chan struct{})}
 	if isLoad {
-		p.overtaken = make([]overtaken, groups)
+		p.overtaken = slices.Repeat([]overtaken{{own: &p.own}}, groups)
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
@@ -11,12 +12,31 @@ import (
 
 // overtaken is what later batches have queued for one group since a load began. order.go has the rule.
 type overtaken struct {
+	own *ownIDs
 	// pending has their parts of which it is not yet settled whether they have landed.
 	pending []overtaker
 	// versions has, by id, those of the rows that they have published.
 	versions map[uint64]uint64
 	// unknown has, by id, why the origin would not say whether a row of theirs has landed.
 	unknown map[uint64]error
+}
+
+// ownIDs has those of a load that may wait for hours. It keeps a record of no others, so training beside it cannot fill the memory.
+// If it is nil or not yet set, any id may be the load's. It is safe for concurrent use.
+type ownIDs struct{ sorted atomic.Pointer[[]uint64] }
+
+func (o *ownIDs) set(b Batch) {
+	ids := slices.Concat(b.IDs, b.Deletes)
+	slices.Sort(ids)
+	o.sorted.Store(&ids)
+}
+
+func (o *ownIDs) mayHave(id uint64) bool {
+	if o == nil || o.sorted.Load() == nil {
+		return true
+	}
+	_, found := slices.BinarySearch(*o.sorted.Load(), id)
+	return found
 }
 
 type overtaker struct {
@@ -55,7 +75,9 @@ func (o *overtaken) noteUnknown(ids []uint64, err error) {
 		o.unknown = map[uint64]error{}
 	}
 	for _, id := range ids {
-		o.unknown[id] = err
+		if o.own.mayHave(id) {
+			o.unknown[id] = err
+		}
 	}
 }
 
@@ -83,7 +105,7 @@ func (o *overtaken) notePublished(ids []uint64, answer *freshetv1.PublishToGroup
 		o.versions = map[uint64]uint64{}
 	}
 	for i, version := range versions {
-		if version != batch.Refused {
+		if version != batch.Refused && o.own.mayHave(ids[i]) {
 			o.versions[ids[i]] = version
 		}
 	}

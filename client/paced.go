@@ -15,6 +15,7 @@ func (p *Publisher) submitPaced(ctx context.Context, b Batch, at *place) (*Recei
 	if err != nil {
 		return nil, err
 	}
+	at.own.set(b)
 	waiting, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(p.life, cancel)()

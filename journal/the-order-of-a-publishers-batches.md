@@ -23,5 +23,5 @@ Only loads wait for later batches, and nothing waits for an earlier load, so the
 **Costs.**
 
 - The version that a load returns for such a row is the later batch's. Hosts never serve the load's value for it.
-- While a load is being queued, it keeps the id and version of each row that its publisher writes to that table.
+- While a load is being queued, it keeps the id and version of each row that its publisher writes to that table. It now keeps [only its own](bugs/1844-held-load-keeps-every-id.md).
 - If an ordinary batch is blocked because 64 MiB wait for a slow node, later batches of its table wait too, even if they have no row for that node.

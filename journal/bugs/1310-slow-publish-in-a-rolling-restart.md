@@ -2,7 +2,7 @@
 
 **Not reproduced, so its cause is not known.** The audit's `python-rolling` showed it once at `4783cbfe`, with seed 48611. That record is gone. The audit's report does not name the writer, so it need not have been Python's.
 
-**What was tried.** That seed holds at `4783cbfe` and at `c18d1f92`. A copy of the scenario that restarts origin nodes 120 times had no publish over 5.3 s at `4783cbfe`, and those came while 200 other threads had its three cores. Nor did 87 restarts under four Python publishers show one over 2 s.
+**What was tried.** That seed holds at `4783cbfe`, at `c18d1f92` and at `233993bd`. A copy of the scenario that restarts origin nodes 120 times had no publish over 5.3 s at `4783cbfe`, and those came while 200 other threads had its three cores. Nor did 87 restarts under four Python publishers show one over 2 s.
 
 **Guesses.** A lane sends a part again after 10 s without an answer, which would fit. We read the Python lane and the node's stream for a lost answer or wake-up, and found none.
 

@@ -722,6 +722,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1841: [A restart reset a BatchNorm's running statistics](1841-restart-resets-running-statistics.md)
 - 1842: [A cache that was filled before a Ranker's first call was served for good](1842-cache-filled-before-the-first-call.md)
 - 1843: [Three sound restarts from a checkpoint were refused](1843-named-checkpoints-are-refused.md) (fixed in part)
+- 1844: [While a load was held back, its publisher kept every id that training published](1844-held-load-keeps-every-id.md)
 - 1845: [A Ranker served quantized layers untrained](1845-quantized-layers-served-untrained.md)
 - 1846: [Seven more caches outside the model were served stale](1846-more-caches-outside-the-model.md) (fixed in part)
 - 1900: [A Ranker's first call could raise `SystemError` in another thread](1900-first-call-breaks-a-tuple.md)

@@ -44,6 +44,7 @@ class Place:
         self._gate: queue.SimpleQueue[None] = queue.SimpleQueue()
         #: By group. Each is under the lock of that group's lane.
         self._overtaken: dict[int, _Overtaken] = {}
+        self.own_ids = OwnIds()
 
     def take(self) -> None:
         self._places.append(self)
@@ -115,15 +116,33 @@ class Passage:
             part.leave_out(replaced, self._batch.pack_rows(self._rows[kept]))
             ids = ids[kept]
         for other in earlier:
-            other._overtaken.setdefault(self._group, _Overtaken()).note(ids, part.answer)
+            other._overtaken.setdefault(self._group, _Overtaken(other.own_ids)).note(ids, part.answer)
             part.answer.is_watched |= not other._is_released
         return None
+
+
+class OwnIds:
+    """Those of a load that may wait for hours. It keeps a record of no others, so training cannot fill the memory."""
+
+    def __init__(self) -> None:
+        self._sorted: Ids | None = None
+
+    def set(self, ids: Ids) -> None:
+        self._sorted = np.sort(ids)
+
+    def may_have(self, ids: Ids) -> NDArray[np.bool_]:
+        """Until they are set, any id may be the load's."""
+        own = self._sorted
+        if own is None or not len(own):
+            return np.full(len(ids), own is None)
+        return np.equal(own.take(np.searchsorted(own, ids), mode="clip"), ids)
 
 
 class _Overtaken:
     """What later batches have queued for one group since a batch began."""
 
-    def __init__(self) -> None:
+    def __init__(self, own_ids: OwnIds) -> None:
+        self._own_ids = own_ids
         #: Their parts that had no outcome when they were last looked at.
         self._pending: list[tuple[Ids, Answer]] = []
         #: By id, the versions of the rows that they have published.
@@ -161,9 +180,9 @@ class _Overtaken:
             answer = first.inquiry or first
             if answer.is_acknowledged():
                 versions = versions_in(answer.result(0), len(ids))
-                is_taken = versions != 0  # A full origin may have refused some.
+                is_taken = (versions != 0) & self._own_ids.may_have(ids)  # A full origin may have refused some.
                 self._versions.update(zip(ids[is_taken].tolist(), versions[is_taken].tolist(), strict=True))
             elif not answer.has_failed():
                 self._pending.append((ids, first))
             elif first.inquiry and (error := answer.exception(0)) and not isinstance(error, NeverLandedError):
-                self._unknown.append((ids, error))
+                self._unknown.append((ids[self._own_ids.may_have(ids)], error))

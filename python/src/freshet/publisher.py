@@ -247,6 +247,7 @@ class Publisher:
 
     def _queue_paced(self, batch: Batch, receipt: Receipt, place: Place) -> None:
         """Queues each part once the regions have room for it. The waits for room do not count against the timeout."""
+        place.own_ids.set(batch.ids)
         load = secrets.randbits(64)  # Each batch has its own, since one that begins in an empty cluster is never paced.
         done = 0
         for part in parts_with_room(batch, lambda request: self._reserve(load, request, self._deadline())):

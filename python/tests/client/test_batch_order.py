@@ -166,3 +166,23 @@ def test_a_handler_may_wait_for_another_threads_batch(publisher, monkeypatch, in
     finally:
         signal.signal(signal.SIGUSR1, before)
     assert values_at_the_origin(publisher) == [1] * 500 + [2] * 500
+
+
+def test_a_load_that_waits_for_room_keeps_a_record_only_of_its_own_ids(publisher, monkeypatch):
+    real, noted = Publisher._reserve, []
+
+    def train_and_reserve(*arguments):
+        monkeypatch.setattr(Publisher, "_reserve", real)
+        [load] = publisher._places
+        with ThreadPoolExecutor() as pool:
+            pool.submit(publisher.publish, "users", np.arange(5000), rows(range(5000), 3)).result()
+        for later in load._overtaken.values():
+            later._settle()
+            noted.extend(later._versions)
+        return real(*arguments)
+
+    monkeypatch.setattr(Publisher, "_reserve", train_and_reserve)
+    own = np.arange(990, 10, -2)
+    publisher.publish("users", own, rows(own, 2), bulk=True)
+    assert sorted(noted) == sorted(own)
+    assert values_at_the_origin(publisher) == [3] * len(IDS)
