@@ -13,12 +13,13 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 	"github.com/larkfeed/freshet/internal/publishing/undo"
+	"github.com/larkfeed/freshet/internal/publishing/wal"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
 const (
 	maintainUndoLogEvery = 100 * time.Millisecond
-	// History leaves free on the disk twice the node's rows, for the Raft log and the checkpoints, and spareDiskBytes more.
+	// spareDiskBytes is the least that history leaves free on the disk.
 	spareDiskBytes   = 4 * checkpointBytes
 	releasePinsEvery = time.Second
 )
@@ -38,15 +39,22 @@ func (o *origin) openUndoLog(folder disk.FS) (err error) {
 
 // maintainUndoLog writes the undo logs and trims them, until ctx ends.
 func (o *origin) maintainUndoLog(ctx context.Context) {
-	var held int64
+	var held, logged int64
 	var measuredAt time.Duration
 	for now := range clock.Ticks(ctx, maintainUndoLogEvery) {
 		if now-measuredAt >= time.Second {
-			held = o.bytesHeld()
+			held, logged = o.bytesHeld(), wal.BytesIn(o.room.folder)
 			measuredAt = now
 		}
-		o.trimUndoLog(2*held + spareDiskBytes)
+		o.trimUndoLog(roomLeftByHistory(held, logged, o.room.needed.Load()))
 	}
+}
+
+// roomLeftByHistory is twice the node's rows, for the Raft log and the checkpoints, and spareDiskBytes more. What the log takes
+// beyond twice the rows counts toward that: it is long only while the disk has room, and one cycle gives that back.
+func roomLeftByHistory(held, logged, neededByGroups int64) int64 {
+	usual, lent := 2*held+spareDiskBytes, max(logged-2*held, 0)
+	return min(usual, max(usual-lent, neededByGroups, spareDiskBytes))
 }
 
 func (o *origin) trimUndoLog(reserve int64) {

@@ -163,3 +163,18 @@ func (l *Log) cutOldBytes() error {
 	file := l.writable(l.segment)
 	return l.fail(errors.Join(file.Truncate(l.size), file.Sync()))
 }
+
+// BytesIn returns about how much room a folder's log takes, with its spares. The log may be in use.
+func BytesIn(folder disk.FS) (bytes int64) {
+	names, _ := folder.List() // what cannot be read, or has just been renamed, is not counted
+	for _, name := range names {
+		if strings.HasPrefix(name, SegmentPrefix) || isSpare(name) {
+			_ = closedFile{folder: folder, name: name}.with(func(file disk.File) error {
+				size, err := file.Size()
+				bytes += size
+				return err
+			})
+		}
+	}
+	return bytes
+}
