@@ -610,6 +610,8 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1287: [Full relays blocked the new shards that would save them](1287-full-relays-block-their-successors.md)
 - 1288: [A full origin stopped a table's ttl, and releases could take the live trainer's room](1288-full-origin-stops-the-ttl.md)
 - 1289: [With one slow disk and one dead node, no election ended](1289-no-election-on-a-slow-disk.md)
+- 1290: [The origin lost its leaders when a thousand trainers started](1290-a-crowd-costs-the-leaders.md) (fixed in part)
+- 1291: [The log took the history's room](1291-log-takes-the-historys-room.md)
 - 1292: [With uneven groups, ids were refused from 59% of the capacity](1292-uneven-groups-fill-early.md)
 - 1293: [Refused ids made auto round on an idle link](1293-refused-ids-count-as-load.md)
 - 1401: [New relays never took over from lost ones, on a thin link with a short target](1401-pings-silence-a-new-relay.md)

@@ -86,6 +86,7 @@ type Port struct {
 
 	guard       *guard
 	connections connections
+	accepted    atomic.Int64
 	admitted    *admitted
 	calls       *calls
 	memory      *memory
@@ -160,6 +161,9 @@ func (p *Port) defaultOptions() []grpc.ServerOption {
 
 // Address returns the address that the port is bound to.
 func (p *Port) Address() string { return p.listener.Addr().String() }
+
+// Accepted returns how many connections the port has taken since it was opened.
+func (p *Port) Accepted() int64 { return p.accepted.Load() }
 
 // Credentials returns the node's own, or nil without TLS.
 func (p *Port) Credentials() *trust.Credentials { return p.guard.Credentials }

@@ -36,6 +36,7 @@ func (p *Port) accept(ctx context.Context) error {
 			time.Sleep(50 * time.Millisecond) // out of descriptors or memory, which passes
 			continue
 		}
+		p.accepted.Add(1)
 		waiting, abandon := context.WithTimeout(ctx, openingTimeout)
 		accepted := &connection{Conn: conn, transport: conn, port: p, abandon: abandon}
 		accepted.join(p.connections.unproven)

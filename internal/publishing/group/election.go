@@ -78,7 +78,10 @@ func (e *election) heed(now time.Duration, message *raftpb.Message) {
 
 func (e *election) follow(now time.Duration) {
 	m := e.member
-	if m.leader != raft.None && now-e.heardAt > leaderSilence {
+	if m.leader != raft.None {
+		if now-e.heardAt <= leaderSilence*m.node.crowd.slowdown(now) {
+			return
+		}
 		_ = m.raft.ForgetLeader() // cannot fail
 	}
 	// At each call Raft would go through all that is still to be replayed, under the node's lock.

@@ -28,6 +28,8 @@ type leadership struct {
 	proposedAt time.Duration
 	// streams has one for each other member that it has sent to or heard from.
 	streams []*stream
+	// ticks counts the node's, of which Raft may get only some; see crowd.go.
+	ticks time.Duration
 	// ticksOwed and heldRequests wait for the next beat; see beat.go.
 	ticksOwed    int
 	heldRequests []*raftpb.Message
@@ -127,7 +129,9 @@ func (l *leadership) lead(now time.Duration) {
 		l.movedAt = now
 		l.resign(now)
 	}
-	l.ticksOwed++
+	if l.ticks++; l.ticks%m.node.crowd.slowdown(now) == 0 { // each beat's confirmation sends heartbeats all the same
+		l.ticksOwed++
+	}
 }
 
 // progress returns Raft's view of the other members. Its order must not matter.

@@ -31,6 +31,7 @@ type Node struct {
 	gathering bool
 	cycles    cycles
 	rhythm    rhythm
+	crowd     crowd
 	giveWay   giveWay
 	bulk      bulk
 	// queuedAt is the first tick that found queued not empty, and writingSince the same for the writes under way.

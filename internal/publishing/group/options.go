@@ -23,6 +23,7 @@
 //   - checked.go: a group that has stood still may have been restored, until something outside it says otherwise.
 //   - confirm.go: confirmations of leadership, and the lease that rests on them.
 //   - fitness.go: a node that has found itself sick gives up the groups that it leads.
+//   - crowd.go: nodes that a crowd of trainers has slowed down keep their leaders.
 //   - full.go: a leader knows whether any member is short of memory.
 //   - compare.go: a member whose rows differ from the other two's gives them up.
 //   - reload.go: a member whose memory has damaged its rows loads them from its disk again.
