@@ -6,7 +6,7 @@
 
 **Cause.** The log grew long whenever twice the rows were free, and history deleted itself to keep that much free. So the two took turns, until history had only what lay beyond seven times the rows.
 
-**Fix.** History counts what the log takes beyond twice the rows as free, since one cycle gives it back. It still leaves what the groups need for a cycle, and the log is long only with room beyond that.
+**Fix.** History counts what the log takes beyond twice the rows as free, since one cycle gives it back. It still leaves what the groups need for a cycle, and the log is long only if one more cycle would leave the room for a save.
 Shortening the log only once history is cut short was rejected, because those records are gone by then.
 
 **Cost.** On a tight disk a node writes checkpoints more often. It measures its log's files once a second.

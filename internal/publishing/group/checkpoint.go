@@ -149,7 +149,7 @@ func (n *Node) maySkipSaving() bool {
 	return n.cycles.maySkip > 0 && (n.cycles.saved || n.cycles.long) && isLarge && !isLate && hasRoom
 }
 
-// affordsLongLog reports whether the node is large, has room for two more cycles beside what it must keep free, and has little memory that waits for a checkpoint.
+// affordsLongLog reports whether the node is large, has room for two more cycles as it is, and has little memory that waits for a checkpoint.
 func (n *Node) affordsLongLog() bool {
 	var rows, tombstones int
 	for _, g := range n.groups {
@@ -161,8 +161,10 @@ func (n *Node) affordsLongLog() bool {
 			return false
 		}
 	}
+	// If one more cycle took the room that every save needs, the history would be deleted to make it.
 	needed, _ := n.Room()
-	return usual > n.options.CheckpointBytes && n.cycles.free-needed > 2*usual && tombstones <= fewTombstones+rows/rowsPerTombstone
+	_, extra := n.checkpointSizes()
+	return usual > n.options.CheckpointBytes && n.cycles.free > usual+max(usual, needed-extra) && tombstones <= fewTombstones+rows/rowsPerTombstone
 }
 
 func (n *Node) continueCycle(next int, keep uint64) {

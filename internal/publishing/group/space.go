@@ -99,7 +99,12 @@ func (n *Node) Room() (needed, held int64) {
 
 // RoomForCheckpoints is the part of Room without which no cycle can end, though the log does not grow.
 func (n *Node) RoomForCheckpoints() int64 {
-	var largest, extra int64
+	largest, extra := n.checkpointSizes()
+	return largest + extra
+}
+
+// checkpointSizes returns the bytes of the largest checkpoint, and by how much they will all grow at the next save.
+func (n *Node) checkpointSizes() (largest, extra int64) {
 	for _, g := range n.groups {
 		image := g.condition.leastImageBytes()
 		largest = max(largest, image)
@@ -109,7 +114,7 @@ func (n *Node) RoomForCheckpoints() int64 {
 			extra += max(image-g.savedBytes, 0)
 		}
 	}
-	return largest + extra
+	return largest, extra
 }
 
 // holdsUpCut reports whether a cycle that began now would leave the log uncut for this member's sake, where a later one will not.
