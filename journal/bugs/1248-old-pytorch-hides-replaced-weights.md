@@ -8,7 +8,7 @@
 
 **Fix.** Compiled code asks a function for its stance, on its own thread. Where the switch is missing, the `Ranker` wraps that function, and it answers "do not compile" inside a traced call, except for `torch.cond` and its kin.
 
-**Tests.** `test_a_read_inside_a_function_that_the_model_compiles_raises` also runs with the switch taken away. With PyTorch 2.11.0 itself, the tester's program was wrong before the fix, and is refused after it.
+**Tests.** `test_a_read_inside_a_function_that_the_model_compiles_raises` also runs with the switch taken away. At first those cases passed without the fix, because the model returned the compiled result itself, and an answer from nowhere is refused. It now adds one to that, and they fail without the fix. With PyTorch 2.11.0 itself, the tester's program was wrong before the fix, and is refused after it.
 
 **The suite on 2.11.0,** with its CUDA build on the CPU, ran in part. The six files on caches, rankers and stand-ins gave 225 passes and 9 expected failures. About two thirds of 47 other files gave 534 passes and 8 expected failures before time ran out. Files that need TorchRec or the C library were left out.
 One worker crashed inside PyTorch's `fully_shard`, as it entered a fake mode, in `test_a_sharded_module_is_refused`. That test passed alone, and the cause was not looked for.

@@ -161,7 +161,7 @@ def test_a_read_inside_a_function_that_the_model_compiles_raises(reader, publish
 
     class Given(nn.Linear):
         def forward(self, weight):
-            return score(weight)
+            return score(weight) + 1  # An answer that no trace has seen being made would be refused by itself.
 
     publish(nn.Linear(4, 1))
     ranker = ranker_of(reader, Given(4, 1))
