@@ -13,4 +13,6 @@ We did not shorten every hedge to fit its deadline, which would add calls to hea
 
 A small Go lookup also used to wait 5 ms for one host before it read the others' answers, even past its deadline. It now waits for half of its time.
 
+**Under overload** every host has calls that are given up. Twelve Go readers with a timeout of 100 ms offered 4,000 lookups a second to three starved hosts. In twelve runs each, in turns, `c18d1f92` got a mean of 982 answers a second and the new code 947. Their worst runs were 649 and 641, and their best 1,361 and 1,161. With 15 ms the means of three runs were 366 and 378. The lab's `lookup-overload` needs eight cores, and was not run.
+
 **Tests.** `TestAReaderWhoseCallersGiveUpBeforeTheHedgeLeavesAStalledHost`, `TestACancelCountsAgainstAHostOnlyAfterTheUsualTimeAndUntilItAnswers`, and the first one's twin in `test_reader_scenarios.py`. All were seen to fail without the fix.
