@@ -21,7 +21,9 @@ Each run had three origin nodes in control groups of version 1, which the kernel
 Peaks are resident memory, sampled every 4 s. The wrong guess was that rows are the danger. A node that catches up had 32 MiB of entries for each group, and 96 more in its cache. No waiting bounds those as well as smaller limits do. The wait stays for a follower whose leader has more memory than it has.
 
 **Cost.** A publish reads two more flags. A node with 6 groups sends smaller appends if it has under about 2 GB, and one with 48 groups if it has under about 80 GB. That was not timed. Near its limit, a node reads its memory every 20 ms. The sizes are set at a start, so a limit that changes later does not move them.
-In the last two runs the trainers kept the cores full, and a restarted node had mostly not caught up after 12 s.
+The last design also passed with limits of 700, 700 and 500 MiB, and of 1,200 each behind a link of 50 Mbit/s.
+
+**A full node is slow to catch up.** While the trainers kept the cores full, one restarted node was ready after 28 s, and another not after 40. The code before, with a capacity in place of a limit, took 12 and 14 s. The cause was not traced. The smaller appends and the collector's extra work are the likely ones.
 
 ## Disk
 
