@@ -35,3 +35,40 @@ The first plan sent only the tombstones up to the sender's frontier. But two ful
 
 Two relays and two hosts ran under limits of 260 to 360 MB that the kernel enforced, and were offered 340 MB of rows. Once all were full, a relay was killed and a host restarted. Then 240,000 rows were deleted.
 All four were ready 3.1 s later. Every id was looked up and was right, an audit mended nothing, and the kernel killed nobody. In a second run the relays were cut off until the origin had dropped the tombstones, and all were ready 4.1 s after the cut.
+
+Folders that `c18d1f92` had written, with 16,000 tombstones and 4,000 revived rows, were opened by every role. No lookup was wrong, and an audit mended nothing.
+
+## What it costs a row
+
+A live row takes the same memory as before, 285.6 bytes for a value of 256. Each use of a slot has one more branch.
+
+The times are nanoseconds a row, from `c18d1f92` and this change in turns. The machine's load was over 100 on 32 cores, and up to 28 s of its cores' time were stolen during one run. So they rule out only a large cost, and should be taken again on a quiet machine.
+
+| benchmark | before | after |
+|---|---|---|
+| `BenchmarkLookup`, 10,000 rows, prefetched | 154, 159, 126 | 213, 157, 192 |
+| `BenchmarkLookup`, 4 million rows, prefetched | 235, 265, 167 | 265, 197, 224 |
+| `BenchmarkFill/random` | 571, 533, 461 | 515, 569, 442 |
+| `BenchmarkScanStamped` | 60, 19, 22 | 30, 64, 42 |
+| `BenchmarkReceive/rounded-local` | 308, 258, 247 | 227, 291 |
+| `BenchmarkDelete`, which does not compact | 353, 397 | 437, 276 |
+
+The first and the fourth looked worse. So each was also timed as the best of 150 stretches of about 2 ms, which few interruptions reach. The scan had 200,000 rows there.
+
+| best of 150 | before | after |
+|---|---|---|
+| lookup among 10,000 rows | 152, 151, 143 | 151, 144, 99 |
+| scan of stamps | 10.2, 10.1, 9.8 | 9.2, 10.5, 6.2 |
+| insert | 367, 452, 306 | 442, 444, 305 |
+
+Steady deletes now also cause compaction, where their slots used to be reused. That was not timed. Under such a load, a relay's peak memory fell from 424 MB to 142.
+
+## Tests that changed
+
+- `TestALoadedTableIsLikeOneThatWasWritten` expects a tombstone's slot in the narrow slab, and still checks every slot.
+- `TestTableBehavesLikeAMap` and `TestCompactingKeepsEveryRowAndReturnsTheFreeSlots` insert narrow tombstones, as the product does. The first also checks every row's checksum now.
+- Others only follow a renamed field or a new argument.
+
+## Not done
+
+A full origin still takes deletes of absent ids, at about 32 bytes each ([bug 1880](bugs/1880-full-origin-takes-exempt-writes.md)). No simulation with random faults has a full node.

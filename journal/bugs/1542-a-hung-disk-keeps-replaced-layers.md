@@ -14,3 +14,5 @@ A weak pointer from the start would need no such signal. But any collection woul
 **What it costs.** One more copy of each layer that is written. A relay with just one spare copy, and a disk that takes seconds for a layer, can now lose a checkpoint where it used to delay a layer.
 
 **Test.** `TestADiskThatHangsKeepsNoReplacedLayerInMemory` was an expected failure. It now takes the layers back as a node does, and also checks that the torn log opens. `TestACheckpointThatHangsKeepsNoReplacedLayerInMemory` has the other writer. Both were seen to fail when nothing is taken back.
+
+On the real programs, a relay with five layers of 20 MB had a made-up limit of 215 MB, and its disk was frozen in the middle of a write. Before the fix it refused for 20 of the next 30 s. After it, it never did, and it opened its folder after a kill. That is one run of each. At 255 MB neither refused.
