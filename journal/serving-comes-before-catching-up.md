@@ -30,3 +30,18 @@ The first four were rejected on paper, by the case given.
 **A wrong guess.** We expected the headroom to keep a pressed region well inside its target. It keeps it at its deadline, which is 97% of the target, because the scheduler spends the extra on newer rows.
 
 **What it costs.** Where the serving regions need nearly all of the egress to meet their target, one that has passed the bound gets only its floor, and may not return until the load falls. Before, all of them refused.
+
+## In the lab
+
+One run each, with one shard and 16 MB, two at a time on five cores. "Before" is c18d1f92.
+
+| scenario | figure | before | after |
+|---|---|---|---|
+| `direct`, speed 8, 10 minutes | mean staleness | 17.86 s | 17.95 s |
+| `mesh`, the same | mean staleness | 0.137 s | 0.133 s |
+| `models-storm`, speed 20, cores 91% busy | the other region's rise; its stalest row; ready after | 5.3 s; 432 s; 728 s | 0.6 s; 432 s; 835 s |
+| `shared-egress-storm`, speed 15, a warm-up of 10 minutes | the others' rise; ready after | 46%; 403 s | 44%; 428 s |
+| the same at speed 18, with the usual warm-up | the same | not run | 13%; 449 s |
+
+`models-storm` passes before the change too, and only its target tells the two apart. A first version, with 6 budgets and not 16, was past the bound before its fault, before and after.
+`shared-egress-storm` misses its limit of 10%. With the short warm-up, staleness was still rising when the fault began, which spoils that figure, and also made `storm` miss it at 24%.

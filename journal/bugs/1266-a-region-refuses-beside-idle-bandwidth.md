@@ -27,7 +27,7 @@ Where several regions have connections, one link can now have four fifths of the
 **Cost.** While a layer is late, the other shards' rows can wait for a quarter of the target, as a sibling's could already. A dead relay's share passes to its sibling up to 1.5 s later.
 Where more than two relays import, one that has started keeps to a third of its share for 4 s, and not 2. A node that does not know the new header grants and rents nothing, so the protocol's number stands.
 
-**What is left.** Only late layers borrow. An origin node or a shard whose *rows* are late, because one partition is much hotter than the others, still keeps to its share.
+**What is left.** [Late rows do not borrow](1860-late-rows-do-not-borrow.md).
 
 **Tests.** `TestASlowLinkWithManyConnectionsLeavesTheEgressToAnother` and `TestALateLayerGetsWhatOtherShardsCanSpare` failed without their fixes. `TestStalledConnectionsDoNotStopASoundOneOnTheirLink` failed with a plain cap.
 `TestBrokeredPartsHaveOneSpenderThroughFaults` adds up eight relays' shares at every step. It failed with an owner that spends what it releases, and with a witness that rents without its vote.

@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/budget"
 	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/share"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // These tests put a share.Pool in front of each limiter, and count the bytes on the wire.
@@ -234,5 +235,18 @@ func TestABorrowerHasNoMoreInFlightThanItsOwnShareAllows(t *testing.T) {
 	const halfASecondOfAThird = 17 * mbit / 8 / 3 / 2
 	if inFlight := s.conns[0].counters.Unacked; float64(inFlight) > halfASecondOfAThird {
 		t.Errorf("%d bytes are in flight, and the next leader of its groups leaves room for %.0f", inFlight, halfASecondOfAThird)
+	}
+}
+
+// See journal/bugs/1860-late-rows-do-not-borrow.md.
+func TestLateRowsGetWhatTheOtherNodesCanSpare(t *testing.T) {
+	if knownbug.StillFails(t, "whose rows are late had only 0.3") {
+		return
+	}
+	s := newPooledSite(t, 1, 0)
+	s.pressure[0] = mux.Pressure{Age: poolTarget, Need: 0.5 * 17 * mbit / 8}
+	s.conns[1].weight, s.conns[2].weight = 0, 0
+	if got := s.parts(17 * mbit)[0]; got < 0.5 {
+		t.Errorf("the node whose rows are late had only %.2f of an idle link", got)
 	}
 }
