@@ -46,7 +46,7 @@ Five more runs ended early through the script's own mistakes. One had emptied al
 
 ## Leads
 
-- **One `set-aside-N` folder can mix two losses.** A relay that was restarted just after `reopen` wrote half its partitions to a new `set-aside-1`. Nobody deleted that, and at the next restore it added the other half there, and used `set-aside-2` for the rest. `salvage` refuses the mixed folder beside the others, and takes it alone. We saw this once, and did not import it.
+- **One `set-aside-N` folder can mix two losses.** A relay that was restarted just after `reopen` wrote half its partitions to a new `set-aside-1`. Nobody deleted that, and at the next restore it added the other half there, and used `set-aside-2` for the rest. `salvage` refuses the mixed folder beside the others, and takes it alone. We saw this once, and did not import it. It became [bug 1930](bugs/1930-a-folder-mixes-two-losses.md).
 - **Origin nodes pass `/readyz` during a cold start.** An operator who then adds a relay or removes a region needs `freshet resume`. For a removed region, the message still says to start or connect its relays.
 - A node that is 30 s behind also passes `/readyz`. We did not keep a sound member down for long beside it, as a slow backup would.
 - No host's card was fast enough for the path of [bug 1790](bugs/1790-four-rounds-crowd-each-other-out.md). We did not try the triggers of bugs 1771, 1772, 1791, 1800 and 1810, slow or full disks, or S3.

@@ -189,7 +189,7 @@ func (w *world) saveLostRows(n *node) {
 			held.KeepIfWanted(func() bool { return n.cache.Keep(held.ID) })
 		}
 		if err := held.QuarantineIfWanted(func(state, outgrown string) error {
-			return n.cache.Quarantine(held.ID, state, outgrown, n.serving.Copy(held.ID), open)
+			return n.cache.Quarantine(held.ID, state, outgrown, n.replica.Overrides(), n.serving.Copy(held.ID), open)
 		}); err != nil {
 			w.fatalf("%s: %v", n.Name, err)
 		}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/wire"
@@ -36,6 +37,7 @@ func (c *Copy) heldClaim() history.Claim {
 }
 
 // stateName tells the copy's present rows from those that it has held at other times, in this life or another.
+// Package checkpoint reads the highest version out of it, which must stay the last field but one.
 func (c *Copy) stateName() string {
 	held := c.heldClaim()
 	return fmt.Sprintf("%016x-%d-%d", held.Term, held.Version, c.Partition.Rows.Frontier)
@@ -99,6 +101,19 @@ func (c *Copy) AskToQuarantine(term uint64) {
 	if held := c.heldClaim(); held.Version != 0 && held.Term == term && !c.isQuarantined() {
 		c.lostRows.quarantineWanted = true
 	}
+}
+
+// Overrides returns the version of the last override that each copy has followed, if any, with no repeats. It takes their locks.
+func (n *Node) Overrides() (overrides []row.Version) {
+	for c := range n.Copies {
+		c.RLock()
+		last := c.Position().Restamped
+		c.RUnlock()
+		if last != 0 && !slices.Contains(overrides, last) {
+			overrides = append(overrides, last)
+		}
+	}
+	return overrides
 }
 
 // KeepLostRows promises that the node's driver will call QuarantineIfWanted on each copy from time to time.

@@ -46,7 +46,7 @@ func (n *Node) saveLostRows() {
 			held.KeepIfWanted(func() bool { return n.Cache.Keep(held.ID) })
 		}
 		err := held.QuarantineIfWanted(func(state, outgrown string) error {
-			return n.Cache.Quarantine(held.ID, state, outgrown, pacedCopy{n.Replica.Copy(held.ID), n.options.Pacer}, open)
+			return n.Cache.Quarantine(held.ID, state, outgrown, n.Replica.Overrides(), pacedCopy{n.Replica.Copy(held.ID), n.options.Pacer}, open)
 		})
 		if err != nil {
 			failure = fmt.Errorf("cannot set aside rows that the origin has lost, and follows no override until it can: "+

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
@@ -22,7 +23,7 @@ import (
 //   - on a relay the file "addresses", by which it tells that the folder was copied to a restore drill;
 //   - folders "set-aside-N", with the rows that an override has replaced. Each is a data folder of its
 //     own, which `freshet salvage` reads like any other. Only the operator deletes one,
-//     after renaming it: what is quarantined from then on goes to a new folder.
+//     after renaming it: what is quarantined from then on goes to a new folder. Each has the rows of one loss; see losses.go.
 
 const (
 	knownFile        = "known"
@@ -136,24 +137,29 @@ func (c *Cache) Keep(copyID partition.CopyID) (saved bool) {
 	return saved
 }
 
-// Quarantine writes a partition into the first folder "set-aside-N" that has no file of it, or has the state outgrown,
-// unless one has this state of it already. open returns a folder inside the cache's own. It is a save.
-func (c *Cache) Quarantine(copyID partition.CopyID, state, outgrown string, copy Copy, open func(name string) (disk.FS, error)) error {
+// Quarantine writes a partition into the first folder "set-aside-N" that has the state outgrown, or is of the same loss and has no file of it,
+// unless one has this state of it already. overrides are those that the node has followed. open returns a folder inside the cache's own. It is a save.
+func (c *Cache) Quarantine(copyID partition.CopyID, state, outgrown string, overrides []row.Version, copy Copy, open func(name string) (disk.FS, error)) error {
 	// The note is written last. Its name says that the partition's file is whole, and of which state.
-	notePrefix := "state-" + copyInName(copyID) + "-"
+	notePrefix := statePrefix + copyInName(copyID) + "-"
 	for number := 1; number <= maxQuarantined; number++ {
 		folder, err := open(fmt.Sprint(quarantinePrefix, number))
 		if err != nil {
 			return err
 		}
 		names, err := folder.List()
+		if err != nil {
+			return err
+		}
+		kept := lossIn(names, overrides)
 		replaces := outgrown != "" && slices.Contains(names, notePrefix+outgrown)
 		switch {
-		case err != nil:
-			return err
 		case slices.Contains(names, notePrefix+state):
 			return nil
-		case slices.Contains(names, fileName(copyID)) && !replaces:
+		case !replaces && (slices.Contains(names, fileName(copyID)) || !kept.includes(notePrefix+state, c.self.Groups)):
+			if err := kept.noteEnd(folder); err != nil {
+				return err
+			}
 			continue
 		}
 		id := c.ClusterID()
@@ -174,7 +180,7 @@ func (c *Cache) Quarantine(copyID partition.CopyID, state, outgrown string, copy
 		}
 		return err
 	}
-	return fmt.Errorf("partition %v is set aside %d times already: salvage what you need of the folders %s*, and delete them", copyID, maxQuarantined, quarantinePrefix)
+	return fmt.Errorf("partition %v fits in none of the %d folders %s*: salvage what you need of them, and delete them", copyID, maxQuarantined, quarantinePrefix)
 }
 
 // copyCatalog lets a folder be salvaged on another machine, since only a catalog has the names of a release's tables.

@@ -23,18 +23,18 @@ func TestOnlySoManyStatesOfAPartitionAreQuarantined(t *testing.T) {
 	}
 	n.write(1, rows)
 	for state := range 3 * maxQuarantined {
-		if err := n.Quarantine(partition.BaseModel.Copy(0), fmt.Sprint(state), "", n.copy, open); (err == nil) != (state < maxQuarantined) {
+		if err := n.Quarantine(partition.BaseModel.Copy(0), fmt.Sprint(state), "", nil, n.copy, open); (err == nil) != (state < maxQuarantined) {
 			t.Fatalf("state %d: %v", state, err)
 		}
 	}
 	if len(folders) != maxQuarantined {
 		t.Errorf("there are %d folders", len(folders))
 	}
-	if err := n.Quarantine(partition.BaseModel.Copy(0), "0", "", n.copy, open); err != nil {
+	if err := n.Quarantine(partition.BaseModel.Copy(0), "0", "", nil, n.copy, open); err != nil {
 		t.Errorf("a state that is safe already: %v", err)
 	}
 	delete(folders, quarantinePrefix+"2")
-	if err := n.Quarantine(partition.BaseModel.Copy(0), "new", "", n.copy, open); err != nil {
+	if err := n.Quarantine(partition.BaseModel.Copy(0), "new", "", nil, n.copy, open); err != nil {
 		t.Errorf("after a folder was deleted: %v", err)
 	}
 }
@@ -79,10 +79,10 @@ func TestAFolderThatWasRenamedForASalvageTakesNoMoreRows(t *testing.T) {
 	open := func(name string) (disk.FS, error) { return disk.OS(filepath.Join(path, name)) }
 	const first, renamed = quarantinePrefix + "1", quarantinePrefix + "1-monday"
 	rename := func() error { return os.Rename(filepath.Join(path, first), filepath.Join(path, renamed)) }
-	if n.Quarantine(partition.BaseModel.Copy(0), "state", "", interruptedCopy{n.copy, rename}, open) == nil {
+	if n.Quarantine(partition.BaseModel.Copy(0), "state", "", nil, interruptedCopy{n.copy, rename}, open) == nil {
 		t.Fatal("the rows count as safe, in a folder that a salvage may have read already")
 	}
-	if err := n.Quarantine(partition.BaseModel.Copy(0), "state", "", n.copy, open); err != nil {
+	if err := n.Quarantine(partition.BaseModel.Copy(0), "state", "", nil, n.copy, open); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := os.Stat(filepath.Join(path, first, fileName(partition.BaseModel.Copy(0)))); err != nil {

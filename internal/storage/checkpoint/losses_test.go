@@ -1,0 +1,63 @@
+package checkpoint
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+// There are three groups, so partitions 0 and 3 share one.
+func TestAFolderHoldsTheRowsOfOneLoss(t *testing.T) {
+	at := func(era uint64, second row.Version) row.Version { return (second * row.PerSecond).InEra(era) }
+	type step struct {
+		partition partition.ID
+		highest   row.Version
+		followed  []row.Version
+		folder    int
+	}
+	first, second := []row.Version{at(1, 200)}, []row.Version{at(2, 400)}
+	for name, steps := range map[string][]step{
+		"a host follows the override between two partitions of one loss": {
+			{0, at(0, 100), nil, 1}, {3, at(0, 90), first, 1}, {1, at(0, 110), first, 1}, {2, at(5, 100), first, 1},
+		},
+		"a relay has set part of the first loss aside": {
+			{1, at(0, 100), nil, 1}, {0, at(1, 300), first, 2}, {4, at(1, 300), first, 2}, {1, at(1, 300), first, 2},
+		},
+		"only one group had the first loss, and it follows the second override first": {
+			{0, at(0, 100), nil, 1}, {0, at(1, 300), first, 2}, {1, at(0, 300), second, 2},
+		},
+		"a partition of the first loss comes last": {
+			{0, at(1, 300), first, 1}, {1, at(0, 100), first, 2}, {3, at(0, 100), first, 2},
+		},
+		"the first loss had a clock that was far ahead": {
+			{0, at(0, 9000), nil, 1}, {1, at(0, 9001), first, 1}, {3, at(1, 300), first, 2},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			self := owner
+			self.Partitions, self.Groups = 6, 3
+			n, folders := start(t, disk.NewMemory(), self), map[string]disk.FS{}
+			open := func(name string) (disk.FS, error) {
+				if folders[name] == nil {
+					folders[name] = disk.NewMemory()
+				}
+				return folders[name], nil
+			}
+			n.write(1, rows)
+			for i, s := range steps {
+				id, state := partition.BaseModel.Copy(s.partition), fmt.Sprintf("0a-%d-1", uint64(s.highest))
+				if err := n.Quarantine(id, state, "", s.followed, n.copy, open); err != nil {
+					t.Fatal(err)
+				}
+				folder, _ := open(fmt.Sprint(quarantinePrefix, s.folder))
+				if names, _ := folder.List(); !slices.Contains(names, statePrefix+copyInName(id)+"-"+state) {
+					t.Fatalf("step %d did not go to folder %d, which has %v", i, s.folder, names)
+				}
+			}
+		})
+	}
+}
