@@ -41,7 +41,8 @@ One run each, with one shard and 16 MB, two at a time on five cores. "Before" is
 | `mesh`, the same | mean staleness | 0.137 s | 0.133 s |
 | `models-storm`, speed 20, cores 91% busy | the other region's rise; its stalest row; ready after | 5.3 s; 432 s; 728 s | 0.6 s; 432 s; 835 s |
 | `shared-egress-storm`, speed 15, a warm-up of 10 minutes | the others' rise; ready after | 46%; 403 s | 44%; 428 s |
-| the same at speed 18, with the usual warm-up | the same | not run | 13%; 449 s |
+| the same at speed 18, with the usual warm-up | the same | 14%; 433 s | 13%; 449 s |
 
 `models-storm` passes before the change too, and only its target tells the two apart. A first version, with 6 budgets and not 16, was past the bound before its fault, before and after.
 `shared-egress-storm` misses its limit of 10%. With the short warm-up, staleness was still rising when the fault began, which spoils that figure, and also made `storm` miss it at 24%.
+With two regions, `storm` was ready after 1,100 s at 32 MB. At 16 MB and speed 20 the rise was 5%, but the region was not ready 28 minutes after its cut. That size has [failed so before](tries-against-relays-and-hosts.md), and was not run on the old code here.
