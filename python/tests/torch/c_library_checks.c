@@ -252,6 +252,7 @@ static void untouched(void) {
   pid_t worker = fork();
   open_and_look_up();
   CHECK(fegetexcept() == (FE_INVALID | FE_DIVBYZERO | FE_OVERFLOW));
+  CHECK(!getrlimit(RLIMIT_NOFILE, &limit) && limit.rlim_cur == 256); /* A higher one could overrun an fd_set. */
   int status;
   CHECK(worker == 0 || (wait(&status) > 0 && status == 0));
 }
