@@ -14,6 +14,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 type failingHost struct {
@@ -160,5 +161,18 @@ func TestAHostThatHasRefusedOrWasDeadIsAskedAgainInTurn(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
+	}
+}
+
+func TestAHostThatHasMendedAnswersBesideManyThatRefuse(t *testing.T) {
+	if knownbug.StillFails(t, "no answer for") {
+		return
+	}
+	hosts := notReady(slices.Concat(listed(t, partlyReadyHost{}, 2*maxCopies), listed(t, wholeHost, 1)))
+	for i, host := range hosts {
+		host.refusal.Store(&refusal{at: time.Now().Add(time.Duration(i)*time.Second - time.Minute)})
+	}
+	if err := lookUpAmong(t, hosts); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -18,7 +18,7 @@ No setting changes that, and the first threads exist before any of our Go code r
 
 **A gain that we had not planned.** A server that forks its workers before its first call no longer needs `dlopen`.
 
-**What is left.** The first call still raises the soft limit on descriptors to the hard one, as Go does. Putting it back could stop a reader of hundreds of hosts, until its use of descriptors has a bound.
+**What is left.** The first call still raises the soft limit on descriptors to the hard one, as Go does. Putting it back could stop a reader of hundreds of hosts, until its use of descriptors has a bound. It has one now, and [the limit is left alone](bugs/1950-library-raises-the-limit-on-descriptors.md).
 
 ## Measured
 

@@ -10,6 +10,6 @@
 
 A plain total would let the first 16 hosts take it all. So a pool that has n connections must leave n/32 of the share to the others, which gives each of 72 hosts three or four. Dividing the share by the number of pools would also count those that are never used.
 
-**Cost.** At that limit more calls go by gRPC, which is slower. The C library still raises the soft limit at its first call, since a running program may count on that.
+**Cost.** At that limit more calls go by gRPC, which is slower. The C library went on raising the soft limit at its first call, until [1950](1950-library-raises-the-limit-on-descriptors.md).
 
 **Tests.** `TestAFullRegionTakesAQuarterOfTheDescriptorsAndGivesThemBack`, and its twin in `test_direct.py`. Both were seen to fail without the rule.

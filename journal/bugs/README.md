@@ -732,6 +732,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1901: [Threads compiled one graph many times, or deadlocked](1901-threads-compile-one-graph-many-times.md)
 - 1902: [A cache in `self` that another thread replaced was taken for a stale one](1902-cache-in-self-taken-for-stale.md)
 - 1930: [One `set-aside-N` folder could mix two losses](1930-a-folder-mixes-two-losses.md)
+- 1950: [`libfreshet` raised the limit on descriptors, and so aborted a server that uses `select`](1950-library-raises-the-limit-on-descriptors.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
