@@ -119,6 +119,7 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 			{origin, "v1.TableService/Reopen", "operator"},
 			{origin, "v1.TableService/Explain", "monitor operator"},
 			{origin, "report.v1.ReportService/Audit", "origin"},
+			{host, "report.v1.AnnouncementService/Announce", "relay"},
 			{host, "v1.LookupService/Lookup", "reader trainer operator"},
 			{host, "v1.LookupService/LookupMany", "reader trainer operator"},
 			{host, "v1.LookupService/Scan", "reader trainer operator"},

@@ -91,7 +91,23 @@ func TestAHostWhoseRelaysHaveAllMovedIsFed(t *testing.T) {
 	}
 }
 
+func TestAHostWhoseRelaysHaveAllMovedIsFedIfOneHasKeptItsFolder(t *testing.T) {
+	c := start(t, smallest())
+	c.await(func() error {
+		_, err := os.Stat(filepath.Join(c.Relays["europe"][1].Data, "host-addresses"))
+		return err
+	})
+	trainer := c.moveBothRelaysAndStart(c.startAll)
+	c.awaitEqualOn(trainer, c.Hosts)
+}
+
+// moveBothRelays gives both relays new addresses and empty folders.
 func (c cluster) moveBothRelays() {
+	c.moveBothRelaysAndStart(func(standIn ...*local.Process) { c.restartOn(nil, standIn...) })
+}
+
+// moveBothRelaysAndStart leaves it to its caller to start the relay that keeps its name.
+func (c cluster) moveBothRelaysAndStart(start func(standIn ...*local.Process)) *trainer {
 	trainer := newTrainer(c.publisher("trainer"))
 	c.publishUsers(trainer, 1, hundredUsers(0), nil)
 	c.awaitEqual(trainer)
@@ -117,7 +133,7 @@ func (c cluster) moveBothRelays() {
 	c.writeEdited(own, kept.Address, dead)
 	kept.SetFlag("--config", own)
 	kept.SetFlag("--listen", kept.Address)
-	c.restartOn(nil, kept)
+	start(kept)
 	c.awaitTrouble([]*local.Process{kept}, "restart it with "+kept.Address+" in its own file")
 
 	kept.Kill()
@@ -126,6 +142,7 @@ func (c cluster) moveBothRelays() {
 	c.awaitReadyz(kept)
 	c.publishUsers(trainer, 2, hundredUsers(0), nil)
 	c.awaitEqualOn(trainer, []*local.Process{kept, added})
+	return trainer
 }
 
 // The old process is turned away by every peer, and pays for its calls from a floor, which is 0.5% of this budget.

@@ -28,6 +28,8 @@ Everything else stays inside a site, and races a name's addresses 250 ms apart. 
 In Python gRPC resolves, and a channel keeps its last answer. That is enough for readers, whose channels last. A publisher makes a new channel for each attempt, so it keeps the answers itself.
 With a dead first server a new publisher or reader took 4 s to open. With every server silent, a publisher published 0.03 s after a cut of 12 s had been healed for 12 s.
 
+Both that rule for "no such host" and the first gap below were [later changed](bugs/1269-a-failing-name-server-strands-nodes.md).
+
 **Not covered.** A process that starts while no name server answers has no last answer: none is saved on disk. A Python reader's first timeout must be longer than one lookup.
 The clients of S3 and `freshet probe` use Go's HTTP dialer, whose timeouts are long enough.
 

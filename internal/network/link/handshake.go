@@ -116,7 +116,7 @@ func (x *Exchange) call(ctx context.Context, remote Remote) error {
 	if err = x.callAt(ctx, remote, route.Address); err != nil {
 		route.Failed()
 	}
-	return err
+	return route.Explain(err)
 }
 
 func (x *Exchange) callAt(ctx context.Context, remote Remote, address string) error {

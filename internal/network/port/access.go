@@ -95,6 +95,8 @@ var access = map[string]roles{
 	"/freshet.report.v1.ReportService/Report": origins,
 	"/freshet.report.v1.ReportService/Audit":  origins,
 
+	"/freshet.report.v1.AnnouncementService/Announce": {trust.Relay},
+
 	"/grpc.health.v1.Health/Check":                                   members,
 	"/grpc.health.v1.Health/List":                                    members,
 	"/grpc.health.v1.Health/Watch":                                   members,

@@ -3,6 +3,7 @@ package reach
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
 	"time"
@@ -23,6 +24,14 @@ type Route struct {
 
 // Failed has the other addresses of the name tried first from now on.
 func (r Route) Failed() { r.book.demote(r.host, r.ip) }
+
+// Explain adds to the error of a dial that the route rests on an old answer, if it does.
+func (r Route) Explain(err error) error {
+	if failure := r.book.lastFailure(r.host); err != nil && failure != nil {
+		return fmt.Errorf("%w (that was the last known address of %s: %v)", err, r.host, failure)
+	}
+	return err
+}
 
 // Find returns the most promising route, for a caller that must pay for each attempt to connect.
 func Find(ctx context.Context, address string) (Route, error) {
@@ -99,5 +108,5 @@ func (b *book) dial(ctx context.Context, address string, connect func(context.Co
 			failed, err = failed+1, cmp.Or(err, outcome.err)
 		}
 	}
-	return nil, err
+	return nil, routes[0].Explain(err)
 }

@@ -6,7 +6,6 @@ package reach
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -18,6 +17,8 @@ import (
 const (
 	// patience is how long a lookup is waited for when its name has an earlier answer. A resolver that is well takes less.
 	patience = 200 * time.Millisecond
+	// recallAfter is how long a lookup runs before an earlier run's answer is used. One dead name server costs less.
+	recallAfter = 8 * time.Second
 	// forgetAfter is how long a name that nobody dials is remembered, once there are manyNames.
 	forgetAfter = time.Hour
 	manyNames   = 4096
@@ -35,9 +36,11 @@ type book struct {
 type name struct {
 	// addresses is the last answer, with the most promising address first. It is replaced, never changed in place.
 	addresses []netip.Addr
+	// recalled is the answer of the process's last run. It becomes addresses only if no name server gives one.
+	recalled []netip.Addr
 	// failure is why the last lookup gave no answer, or nil.
 	failure error
-	// done is closed when the newest lookup, which began at began, has ended.
+	// done is closed when the newest lookup, which began at began, has ended. It is nil for a name that has only been recalled.
 	done    chan struct{}
 	began   time.Time
 	running bool
@@ -56,12 +59,27 @@ func newBook(lookup func(host string) ([]netip.Addr, error)) *book {
 
 // resolve returns at least one address. It takes a fresh answer if that comes soon, or else the last one.
 func (b *book) resolve(ctx context.Context, host string) ([]netip.Addr, error) {
+	return b.resolveWithin(ctx, host, patience)
+}
+
+// Lookup returns at least one address of a host. It waits for a fresh answer for as long as a working resolver may take, or else takes the last one.
+// The caller must not change the addresses.
+func Lookup(ctx context.Context, host string) ([]netip.Addr, error) {
+	if ip, err := netip.ParseAddr(host); err == nil {
+		return []netip.Addr{ip}, nil
+	}
+	return names.resolveWithin(ctx, host, recallAfter)
+}
+
+func (b *book) resolveWithin(ctx context.Context, host string, wait time.Duration) ([]netip.Addr, error) {
 	b.mu.Lock()
 	n := b.refresh(host)
 	done := n.done
 	var settle <-chan time.Time
 	if len(n.addresses) > 0 {
-		settle = time.After(patience - time.Since(n.began))
+		settle = time.After(wait - time.Since(n.began))
+	} else if len(n.recalled) > 0 {
+		settle = time.After(recallAfter - time.Since(n.began))
 	}
 	b.mu.Unlock()
 	select {
@@ -71,6 +89,9 @@ func (b *book) resolve(ctx context.Context, host string) ([]netip.Addr, error) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if len(n.addresses) == 0 && (n.failure != nil || time.Since(n.began) >= recallAfter) {
+		n.addresses = n.recalled
+	}
 	if len(n.addresses) == 0 {
 		return nil, n.whyUnknown(host)
 	}
@@ -115,9 +136,10 @@ func (b *book) forgetUnused() {
 	}
 }
 
-// record ends a lookup. Only a name server's word replaces an answer: its silence or its failure does not.
+// record ends a lookup. Only another answer replaces an answer. Even "no such host" does not, since that is also
+// what a resolver says when a zone's servers have failed and it has gone on to the next search domain.
 func (n *name) record(found []netip.Addr, err error) {
-	if refusal, ok := errors.AsType[*net.DNSError](err); err == nil || ok && refusal.IsNotFound {
+	if err == nil {
 		for i, address := range found {
 			found[i] = address.Unmap()
 		}
@@ -141,12 +163,22 @@ func (b *book) demote(host string, address netip.Addr) {
 	}
 }
 
-// Unresolved returns why the name in an address that has been dialled has no answer, or nil.
+// lastFailure returns why the last lookup of a host failed, or nil.
+func (b *book) lastFailure(host string) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if n := b.names[host]; n != nil {
+		return n.failure
+	}
+	return nil
+}
+
+// Unresolved returns why the name in an address that has been dialled has no present answer, or nil.
 func Unresolved(address string) error {
 	host, _, _ := net.SplitHostPort(address)
 	names.mu.Lock()
 	defer names.mu.Unlock()
-	if n := names.names[host]; n != nil && len(n.addresses) == 0 {
+	if n := names.names[host]; n != nil && n.done != nil && (len(n.addresses) == 0 || n.failure != nil) {
 		return n.whyUnknown(host)
 	}
 	return nil
@@ -166,7 +198,7 @@ func (b *book) await(ctx context.Context, host string) (slowAndAnswered bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	n := b.names[host]
-	if n == nil {
+	if n == nil || n.done == nil {
 		return false
 	}
 	if done := n.done; len(n.addresses) == 0 {

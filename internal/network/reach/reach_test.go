@@ -31,7 +31,7 @@ func TestListsAreReadAsPeopleTypeThem(t *testing.T) {
 	}
 }
 
-func TestOnlyANameServersWordReplacesAnAnswer(t *testing.T) {
+func TestOnlyAnotherAnswerReplacesAnAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var (
 			delay   time.Duration
@@ -58,7 +58,7 @@ func TestOnlyANameServersWordReplacesAnAnswer(t *testing.T) {
 			{"a resolver that times out", 5 * time.Second, "", &net.DNSError{IsTimeout: true}, "10.0.0.2:1"},
 			{"a resolver that fails", 0, "", &net.DNSError{IsTemporary: true}, "10.0.0.2:1"},
 			{"a move", time.Millisecond, "10.0.0.3", nil, "10.0.0.3:1"},
-			{"a name that is gone", 0, "", &net.DNSError{Err: "no such host", IsNotFound: true}, "no such host"},
+			{"a zone that fails, after which the bare name is not found", 0, "", errNoSuchHost, "10.0.0.3:1"},
 		} {
 			delay, ip, failure = step.delay, step.ip, step.failure
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -71,6 +71,50 @@ func TestOnlyANameServersWordReplacesAnAnswer(t *testing.T) {
 			synctest.Wait()
 		}
 	})
+}
+
+var errNoSuchHost = &net.DNSError{Err: "no such host", IsNotFound: true}
+
+func TestAFailedDialSaysThatItsNameIsGone(t *testing.T) {
+	var failure error
+	b := newBook(func(string) ([]netip.Addr, error) { return []netip.Addr{netip.MustParseAddr("10.0.0.1")}, failure })
+	refuse := func(context.Context, string) (net.Conn, error) { return nil, errors.New("refused") }
+	synctest.Test(t, func(t *testing.T) {
+		for _, failure = range []error{errNoSuchHost, nil, errNoSuchHost} {
+			if _, err := b.dial(t.Context(), "relay:1", refuse); strings.Contains(err.Error(), "no such host") != (failure != nil) {
+				t.Errorf("after a lookup that gave %v, the dial gave %v", failure, err)
+			}
+		}
+	})
+}
+
+func TestAnEarlierRunsAnswerIsUsedOnlyIfNoNameServerGivesOne(t *testing.T) {
+	for _, c := range []struct {
+		what        string
+		delay, wait time.Duration
+		failure     error
+		expected    string
+	}{
+		{"a resolver whose first server is down", 5 * time.Second, 5 * time.Second, nil, "10.0.0.2:1"},
+		{"a resolver that fails", 0, 0, errNoSuchHost, "10.0.0.1:1"},
+		{"a resolver that hangs", time.Minute, recallAfter, &net.DNSError{IsTimeout: true}, "10.0.0.1:1"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBook(func(string) ([]netip.Addr, error) {
+				time.Sleep(c.delay)
+				return []netip.Addr{netip.MustParseAddr("10.0.0.2")}, c.failure
+			})
+			b.recall(Answers{"relay": {netip.MustParseAddr("10.0.0.1")}})
+			began := time.Now()
+			if routes, err := b.routes(t.Context(), "relay:1"); err != nil || routes[0].Address != c.expected || time.Since(began) != c.wait {
+				t.Errorf("%s: got %v, %v after %v", c.what, routes, err, time.Since(began))
+			}
+			if kept := b.lastAnswers()["relay"]; len(kept) != 1 || kept[0].String()+":1" != c.expected {
+				t.Errorf("%s: the next run would recall %v", c.what, kept)
+			}
+			time.Sleep(c.delay)
+		})
+	}
 }
 
 func TestASilentAddressCostsOneHeadStart(t *testing.T) {

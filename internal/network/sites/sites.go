@@ -14,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/larkfeed/freshet/internal/network/reach"
 )
 
 const (
@@ -40,7 +42,7 @@ type Map struct {
 	table   atomic.Pointer[table]
 
 	// Only Run uses these. answers has the last addresses of each listed node.
-	lookup  func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	lookup  func(ctx context.Context, host string) ([]netip.Addr, error)
 	answers map[string]*[]netip.Addr
 }
 
@@ -62,7 +64,7 @@ type network struct {
 
 // NewMap returns the map of a node in some site. It places no caller until it has been Set and is Run.
 func NewMap(own string) *Map {
-	m := &Map{own: own, changed: make(chan struct{}, 1), lookup: net.DefaultResolver.LookupNetIP}
+	m := &Map{own: own, changed: make(chan struct{}, 1), lookup: reach.Lookup}
 	m.table.Store(&table{})
 	return m
 }
@@ -129,7 +131,7 @@ func (m *Map) resolve(ctx context.Context) (resolved []Site) {
 			answers[node] = answer
 			lookups.Go(func() {
 				host, _, _ := net.SplitHostPort(node)
-				if addresses, err := m.lookup(ctx, "ip", host); err == nil {
+				if addresses, err := m.lookup(ctx, host); err == nil {
 					*answer = addresses
 				}
 			})

@@ -38,7 +38,7 @@ func TestACallerIsPlacedByNetworkAndThenBySubnet(t *testing.T) {
 func TestANameThatDoesNotResolveSwitchesOffNoRefusal(t *testing.T) {
 	known := map[string]string{"origin-1": "10.0.0.1", "origin-2": "10.9.0.2", "relay-1": "10.1.0.1", "relay-2": "10.9.0.1"}
 	m := NewMap("training")
-	m.lookup = func(_ context.Context, _, host string) ([]netip.Addr, error) {
+	m.lookup = func(_ context.Context, host string) ([]netip.Addr, error) {
 		if known[host] == "" {
 			return nil, errors.New("no such host")
 		}

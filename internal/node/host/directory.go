@@ -73,6 +73,8 @@ type directory struct {
 	wrong map[string]wrongAnswer
 	doubt chan struct{}
 	moves moves
+	// announced is the last resort of a host whose relays have all moved.
+	announced announced
 
 	description atomic.Pointer[freshetv1.DescribeResponse]
 	// sites places callers as the last relay to answer does.
@@ -262,6 +264,7 @@ func (d *directory) rememberRelays(confirmed bool) {
 // refresh takes the tables, the relays and the sites from a relay of the host's cluster.
 // It asks in a random order, so that one whose news is old cannot hold the host back for long.
 // One that has a relay at an address that it has left is believed only if no other answers.
+// One that has only announced itself is asked only if none of those answers either.
 func (d *directory) refresh(ctx context.Context, own clusterid.ID) {
 	addresses := slices.Clone(d.relays)
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
@@ -270,9 +273,16 @@ func (d *directory) refresh(ctx context.Context, own clusterid.ID) {
 			addresses = append(addresses, address)
 		}
 	}
+	known := len(addresses)
+	if announced := d.announced.take(); own != clusterid.None { // without an id, it could not tell another cluster's relay
+		addresses = append(addresses, announced...)
+	}
 	next := d.describe()
 	var best *freshetv1.DescribeResponse
-	for _, address := range addresses {
+	for i, address := range addresses {
+		if i >= known && best != nil {
+			break
+		}
 		told, err := d.askRelay(ctx, address)
 		if err != nil || told.Fingerprint != next.Fingerprint {
 			continue
@@ -288,7 +298,7 @@ func (d *directory) refresh(ctx context.Context, own clusterid.ID) {
 		best = cmp.Or(best, told)
 	}
 	if best == nil && !d.unanswered && ctx.Err() == nil {
-		d.log.Warn("no relay answers; if all of them have new addresses, restart this host with one in --relay", "tried", len(addresses))
+		d.log.Warn("no relay answers; if all of them have new addresses and empty folders, restart this host with one in --relay", "tried", len(addresses))
 	}
 	if d.unanswered = best == nil; d.unanswered {
 		return

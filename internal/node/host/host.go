@@ -36,8 +36,10 @@ import (
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/lookup"
+	"github.com/larkfeed/freshet/internal/node/namefile"
 	"github.com/larkfeed/freshet/internal/node/regional"
 	"github.com/larkfeed/freshet/internal/node/status"
+	"github.com/larkfeed/freshet/internal/node/status/report"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
@@ -87,6 +89,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return fmt.Errorf("--data: %w", err)
 	}
+	namefile.Recall(folder)
 	h := &host{options: options, folder: folder, directory: newDirectory(options, folder)}
 	h.lookups = lookup.New(options.Shard, h.directory.waiting)
 	listener, err := port.Listen(options.Listen, options.Security, h.lookups.ServerOptions()...)
@@ -129,6 +132,7 @@ func advertised(chosen, bound string) (string, error) {
 func (h *host) serve(stop context.Context) error {
 	h.port.CheckCluster, h.port.Sites = h.checkCluster, h.directory.sites
 	freshetv1.RegisterDirectoryServiceServer(h.port.GRPC, h)
+	report.RegisterAnnouncementServiceServer(h.port.GRPC, &h.directory.announced)
 	h.lookups.Register(h.port, h.name)
 
 	running, finish := context.WithCancel(context.WithoutCancel(stop))
@@ -162,6 +166,7 @@ func (h *host) joinAndRun(ctx context.Context) error {
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return node.Run(ctx) })
+	tasks.Go(func() error { namefile.Keep(ctx, h.folder); return nil })
 	tasks.Go(func() error { h.followRelays(ctx, node); return nil })
 	tasks.Go(func() error {
 		h.directory.follow(ctx, node.Cluster.ID, func(described *freshetv1.DescribeResponse) bool {

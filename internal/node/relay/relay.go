@@ -29,6 +29,7 @@ import (
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/lookup"
+	"github.com/larkfeed/freshet/internal/node/namefile"
 	"github.com/larkfeed/freshet/internal/node/regional"
 	"github.com/larkfeed/freshet/internal/node/status"
 	"github.com/larkfeed/freshet/internal/storage/disk"
@@ -91,6 +92,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return fmt.Errorf("--data: %w", err)
 	}
+	namefile.Recall(folder)
 	listener, err := r.listen(options)
 	if err != nil {
 		return err
@@ -169,6 +171,8 @@ func (r *relay) serve(stop context.Context, listener *port.Port, folder disk.FS,
 	go r.disk.run(ctx)
 	tasks.Go(func() error { r.monitor.Run(ctx); return nil })
 	tasks.Go(func() error { r.monitor.RememberHosts(ctx, disk.WhileSigned(folder)); return nil })
+	tasks.Go(func() error { r.followHosts(ctx, disk.WhileSigned(folder)); return nil })
+	tasks.Go(func() error { namefile.Keep(ctx, folder); return nil })
 	tasks.Go(func() error { headroom.Limit(ctx, garbageBytes); return nil })
 	select {
 	case <-stop.Done():

@@ -76,6 +76,86 @@ func (Keeping) EnumDescriptor() ([]byte, []int) {
 	return file_report_proto_rawDescGZIP(), []int{0}
 }
 
+type AnnounceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnnounceRequest) Reset() {
+	*x = AnnounceRequest{}
+	mi := &file_report_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnnounceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnnounceRequest) ProtoMessage() {}
+
+func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
+func (*AnnounceRequest) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *AnnounceRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+type AnnounceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnnounceResponse) Reset() {
+	*x = AnnounceResponse{}
+	mi := &file_report_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnnounceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnnounceResponse) ProtoMessage() {}
+
+func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
+func (*AnnounceResponse) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{1}
+}
+
 type CatalogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Hashes of the caller's own `recorded` and `file`.
@@ -91,7 +171,7 @@ type CatalogRequest struct {
 
 func (x *CatalogRequest) Reset() {
 	*x = CatalogRequest{}
-	mi := &file_report_proto_msgTypes[0]
+	mi := &file_report_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -103,7 +183,7 @@ func (x *CatalogRequest) String() string {
 func (*CatalogRequest) ProtoMessage() {}
 
 func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[0]
+	mi := &file_report_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -116,7 +196,7 @@ func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRequest.ProtoReflect.Descriptor instead.
 func (*CatalogRequest) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{0}
+	return file_report_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CatalogRequest) GetRecordedHash() uint64 {
@@ -173,7 +253,7 @@ type CatalogResponse struct {
 
 func (x *CatalogResponse) Reset() {
 	*x = CatalogResponse{}
-	mi := &file_report_proto_msgTypes[1]
+	mi := &file_report_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +265,7 @@ func (x *CatalogResponse) String() string {
 func (*CatalogResponse) ProtoMessage() {}
 
 func (x *CatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[1]
+	mi := &file_report_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +278,7 @@ func (x *CatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogResponse.ProtoReflect.Descriptor instead.
 func (*CatalogResponse) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{1}
+	return file_report_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CatalogResponse) GetClusterId() string {
@@ -296,7 +376,7 @@ type LoggedCatalog struct {
 
 func (x *LoggedCatalog) Reset() {
 	*x = LoggedCatalog{}
-	mi := &file_report_proto_msgTypes[2]
+	mi := &file_report_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +388,7 @@ func (x *LoggedCatalog) String() string {
 func (*LoggedCatalog) ProtoMessage() {}
 
 func (x *LoggedCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[2]
+	mi := &file_report_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +401,7 @@ func (x *LoggedCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoggedCatalog.ProtoReflect.Descriptor instead.
 func (*LoggedCatalog) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{2}
+	return file_report_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LoggedCatalog) GetGroup() uint32 {
@@ -346,7 +426,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_report_proto_msgTypes[3]
+	mi := &file_report_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +438,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[3]
+	mi := &file_report_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +451,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{3}
+	return file_report_proto_rawDescGZIP(), []int{5}
 }
 
 type AuditResponse struct {
@@ -382,7 +462,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_report_proto_msgTypes[4]
+	mi := &file_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +474,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[4]
+	mi := &file_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +487,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{4}
+	return file_report_proto_rawDescGZIP(), []int{6}
 }
 
 type ReportRequest struct {
@@ -423,7 +503,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_report_proto_msgTypes[5]
+	mi := &file_report_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +515,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[5]
+	mi := &file_report_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +528,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{5}
+	return file_report_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReportRequest) GetOnlyEnrolment() bool {
@@ -501,7 +581,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_report_proto_msgTypes[6]
+	mi := &file_report_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +593,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[6]
+	mi := &file_report_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +606,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{6}
+	return file_report_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReportResponse) GetSender() *Sender {
@@ -640,7 +720,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_report_proto_msgTypes[7]
+	mi := &file_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +732,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[7]
+	mi := &file_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +745,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{7}
+	return file_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Activity) GetPartitionsLed() []uint32 {
@@ -728,7 +808,7 @@ type TableSize struct {
 
 func (x *TableSize) Reset() {
 	*x = TableSize{}
-	mi := &file_report_proto_msgTypes[8]
+	mi := &file_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +820,7 @@ func (x *TableSize) String() string {
 func (*TableSize) ProtoMessage() {}
 
 func (x *TableSize) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[8]
+	mi := &file_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +833,7 @@ func (x *TableSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSize.ProtoReflect.Descriptor instead.
 func (*TableSize) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{8}
+	return file_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TableSize) GetTable() uint64 {
@@ -790,7 +870,7 @@ type TableTotal struct {
 
 func (x *TableTotal) Reset() {
 	*x = TableTotal{}
-	mi := &file_report_proto_msgTypes[9]
+	mi := &file_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +882,7 @@ func (x *TableTotal) String() string {
 func (*TableTotal) ProtoMessage() {}
 
 func (x *TableTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[9]
+	mi := &file_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +895,7 @@ func (x *TableTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableTotal.ProtoReflect.Descriptor instead.
 func (*TableTotal) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{9}
+	return file_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TableTotal) GetTable() uint64 {
@@ -858,7 +938,7 @@ type Lookups struct {
 
 func (x *Lookups) Reset() {
 	*x = Lookups{}
-	mi := &file_report_proto_msgTypes[10]
+	mi := &file_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +950,7 @@ func (x *Lookups) String() string {
 func (*Lookups) ProtoMessage() {}
 
 func (x *Lookups) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[10]
+	mi := &file_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +963,7 @@ func (x *Lookups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookups.ProtoReflect.Descriptor instead.
 func (*Lookups) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{10}
+	return file_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lookups) GetTables() []*TableTotal {
@@ -918,7 +998,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_report_proto_msgTypes[11]
+	mi := &file_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1010,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[11]
+	mi := &file_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1023,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{11}
+	return file_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Table) GetName() string {
@@ -1005,7 +1085,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_report_proto_msgTypes[12]
+	mi := &file_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1097,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[12]
+	mi := &file_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1110,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{12}
+	return file_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Expiry) GetTtlSeconds() float64 {
@@ -1083,7 +1163,7 @@ type TrainingRequest struct {
 
 func (x *TrainingRequest) Reset() {
 	*x = TrainingRequest{}
-	mi := &file_report_proto_msgTypes[13]
+	mi := &file_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1175,7 @@ func (x *TrainingRequest) String() string {
 func (*TrainingRequest) ProtoMessage() {}
 
 func (x *TrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[13]
+	mi := &file_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1188,7 @@ func (x *TrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrainingRequest.ProtoReflect.Descriptor instead.
 func (*TrainingRequest) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{13}
+	return file_report_proto_rawDescGZIP(), []int{15}
 }
 
 type TrainingResponse struct {
@@ -1121,7 +1201,7 @@ type TrainingResponse struct {
 
 func (x *TrainingResponse) Reset() {
 	*x = TrainingResponse{}
-	mi := &file_report_proto_msgTypes[14]
+	mi := &file_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1213,7 @@ func (x *TrainingResponse) String() string {
 func (*TrainingResponse) ProtoMessage() {}
 
 func (x *TrainingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[14]
+	mi := &file_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1226,7 @@ func (x *TrainingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrainingResponse.ProtoReflect.Descriptor instead.
 func (*TrainingResponse) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{14}
+	return file_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TrainingResponse) GetTables() map[string]*TableTraining {
@@ -1168,7 +1248,7 @@ type TableTraining struct {
 
 func (x *TableTraining) Reset() {
 	*x = TableTraining{}
-	mi := &file_report_proto_msgTypes[15]
+	mi := &file_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1260,7 @@ func (x *TableTraining) String() string {
 func (*TableTraining) ProtoMessage() {}
 
 func (x *TableTraining) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[15]
+	mi := &file_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1273,7 @@ func (x *TableTraining) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableTraining.ProtoReflect.Descriptor instead.
 func (*TableTraining) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{15}
+	return file_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TableTraining) GetTtlNanoseconds() int64 {
@@ -1235,7 +1315,7 @@ type Guards struct {
 
 func (x *Guards) Reset() {
 	*x = Guards{}
-	mi := &file_report_proto_msgTypes[16]
+	mi := &file_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1327,7 @@ func (x *Guards) String() string {
 func (*Guards) ProtoMessage() {}
 
 func (x *Guards) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[16]
+	mi := &file_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1340,7 @@ func (x *Guards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guards.ProtoReflect.Descriptor instead.
 func (*Guards) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{16}
+	return file_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Guards) GetLimits() string {
@@ -1322,7 +1402,7 @@ type Rounding struct {
 
 func (x *Rounding) Reset() {
 	*x = Rounding{}
-	mi := &file_report_proto_msgTypes[17]
+	mi := &file_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1414,7 @@ func (x *Rounding) String() string {
 func (*Rounding) ProtoMessage() {}
 
 func (x *Rounding) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[17]
+	mi := &file_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1427,7 @@ func (x *Rounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rounding.ProtoReflect.Descriptor instead.
 func (*Rounding) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{17}
+	return file_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Rounding) GetStep() float64 {
@@ -1404,7 +1484,7 @@ type ErrorSums struct {
 
 func (x *ErrorSums) Reset() {
 	*x = ErrorSums{}
-	mi := &file_report_proto_msgTypes[18]
+	mi := &file_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1496,7 @@ func (x *ErrorSums) String() string {
 func (*ErrorSums) ProtoMessage() {}
 
 func (x *ErrorSums) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[18]
+	mi := &file_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1509,7 @@ func (x *ErrorSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorSums.ProtoReflect.Descriptor instead.
 func (*ErrorSums) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{18}
+	return file_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ErrorSums) GetCount() float64 {
@@ -1468,7 +1548,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_report_proto_msgTypes[19]
+	mi := &file_report_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1560,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[19]
+	mi := &file_report_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1573,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{19}
+	return file_report_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Enrolment) GetClusterId() string {
@@ -1527,7 +1607,7 @@ type RefusedRelay struct {
 
 func (x *RefusedRelay) Reset() {
 	*x = RefusedRelay{}
-	mi := &file_report_proto_msgTypes[20]
+	mi := &file_report_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1619,7 @@ func (x *RefusedRelay) String() string {
 func (*RefusedRelay) ProtoMessage() {}
 
 func (x *RefusedRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[20]
+	mi := &file_report_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1632,7 @@ func (x *RefusedRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedRelay.ProtoReflect.Descriptor instead.
 func (*RefusedRelay) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{20}
+	return file_report_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RefusedRelay) GetName() string {
@@ -1609,7 +1689,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_report_proto_msgTypes[21]
+	mi := &file_report_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1701,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[21]
+	mi := &file_report_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1714,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{21}
+	return file_report_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Group) GetGroup() uint32 {
@@ -1786,7 +1866,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_report_proto_msgTypes[22]
+	mi := &file_report_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1878,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[22]
+	mi := &file_report_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1891,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{22}
+	return file_report_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Sender) GetName() string {
@@ -1882,7 +1962,7 @@ type Sickness struct {
 
 func (x *Sickness) Reset() {
 	*x = Sickness{}
-	mi := &file_report_proto_msgTypes[23]
+	mi := &file_report_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +1974,7 @@ func (x *Sickness) String() string {
 func (*Sickness) ProtoMessage() {}
 
 func (x *Sickness) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[23]
+	mi := &file_report_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +1987,7 @@ func (x *Sickness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sickness.ProtoReflect.Descriptor instead.
 func (*Sickness) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{23}
+	return file_report_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Sickness) GetNode() string {
@@ -1954,7 +2034,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_report_proto_msgTypes[24]
+	mi := &file_report_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2046,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[24]
+	mi := &file_report_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2059,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{24}
+	return file_report_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Link) GetTo() string {
@@ -2117,7 +2197,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_report_proto_msgTypes[25]
+	mi := &file_report_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2209,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[25]
+	mi := &file_report_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2222,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{25}
+	return file_report_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Relay) GetSender() *Sender {
@@ -2322,7 +2402,7 @@ type HostCounts struct {
 
 func (x *HostCounts) Reset() {
 	*x = HostCounts{}
-	mi := &file_report_proto_msgTypes[26]
+	mi := &file_report_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2414,7 @@ func (x *HostCounts) String() string {
 func (*HostCounts) ProtoMessage() {}
 
 func (x *HostCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[26]
+	mi := &file_report_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2427,7 @@ func (x *HostCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCounts.ProtoReflect.Descriptor instead.
 func (*HostCounts) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{26}
+	return file_report_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HostCounts) GetReady() uint32 {
@@ -2400,7 +2480,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_report_proto_msgTypes[27]
+	mi := &file_report_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2492,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[27]
+	mi := &file_report_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2505,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{27}
+	return file_report_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Census) GetHeard() uint32 {
@@ -2469,7 +2549,7 @@ type Audits struct {
 
 func (x *Audits) Reset() {
 	*x = Audits{}
-	mi := &file_report_proto_msgTypes[28]
+	mi := &file_report_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2561,7 @@ func (x *Audits) String() string {
 func (*Audits) ProtoMessage() {}
 
 func (x *Audits) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[28]
+	mi := &file_report_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2574,7 @@ func (x *Audits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audits.ProtoReflect.Descriptor instead.
 func (*Audits) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{28}
+	return file_report_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Audits) GetAge() int32 {
@@ -2524,7 +2604,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_report_proto_msgTypes[29]
+	mi := &file_report_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2616,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[29]
+	mi := &file_report_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2629,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{29}
+	return file_report_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Trouble) GetCount() uint32 {
@@ -2600,7 +2680,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_report_proto_msgTypes[30]
+	mi := &file_report_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2692,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[30]
+	mi := &file_report_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2705,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{30}
+	return file_report_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Host) GetShardIndex() uint32 {
@@ -2738,7 +2818,7 @@ type Releases struct {
 
 func (x *Releases) Reset() {
 	*x = Releases{}
-	mi := &file_report_proto_msgTypes[31]
+	mi := &file_report_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2830,7 @@ func (x *Releases) String() string {
 func (*Releases) ProtoMessage() {}
 
 func (x *Releases) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[31]
+	mi := &file_report_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2843,7 @@ func (x *Releases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Releases.ProtoReflect.Descriptor instead.
 func (*Releases) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{31}
+	return file_report_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Releases) GetHeld() []string {
@@ -2805,7 +2885,10 @@ var File_report_proto protoreflect.FileDescriptor
 
 const file_report_proto_rawDesc = "" +
 	"\n" +
-	"\freport.proto\x12\x11freshet.report.v1\x1a\x15freshet/v1/bulk.proto\x1a\x19freshet/v1/operator.proto\x1a\x18freshet/v1/writers.proto\"\xa8\x01\n" +
+	"\freport.proto\x12\x11freshet.report.v1\x1a\x15freshet/v1/bulk.proto\x1a\x19freshet/v1/operator.proto\x1a\x18freshet/v1/writers.proto\"+\n" +
+	"\x0fAnnounceRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x12\n" +
+	"\x10AnnounceResponse\"\xa8\x01\n" +
 	"\x0eCatalogRequest\x12#\n" +
 	"\rrecorded_hash\x18\x01 \x01(\x06R\frecordedHash\x12\x1b\n" +
 	"\tfile_hash\x18\x02 \x01(\x06R\bfileHash\x12*\n" +
@@ -3073,7 +3156,9 @@ const file_report_proto_rawDesc = "" +
 	"\x06Report\x12 .freshet.report.v1.ReportRequest\x1a!.freshet.report.v1.ReportResponse\x12J\n" +
 	"\x05Audit\x12\x1f.freshet.report.v1.AuditRequest\x1a .freshet.report.v1.AuditResponse2b\n" +
 	"\x0eCatalogService\x12P\n" +
-	"\aCatalog\x12!.freshet.report.v1.CatalogRequest\x1a\".freshet.report.v1.CatalogResponse2f\n" +
+	"\aCatalog\x12!.freshet.report.v1.CatalogRequest\x1a\".freshet.report.v1.CatalogResponse2j\n" +
+	"\x13AnnouncementService\x12S\n" +
+	"\bAnnounce\x12\".freshet.report.v1.AnnounceRequest\x1a#.freshet.report.v1.AnnounceResponse2f\n" +
 	"\x0fTrainingService\x12S\n" +
 	"\bTraining\x12\".freshet.report.v1.TrainingRequest\x1a#.freshet.report.v1.TrainingResponseB9Z7github.com/larkfeed/freshet/internal/node/status/reportb\x06proto3"
 
@@ -3090,119 +3175,123 @@ func file_report_proto_rawDescGZIP() []byte {
 }
 
 var file_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_report_proto_goTypes = []any{
 	(Keeping)(0),             // 0: freshet.report.v1.Keeping
-	(*CatalogRequest)(nil),   // 1: freshet.report.v1.CatalogRequest
-	(*CatalogResponse)(nil),  // 2: freshet.report.v1.CatalogResponse
-	(*LoggedCatalog)(nil),    // 3: freshet.report.v1.LoggedCatalog
-	(*AuditRequest)(nil),     // 4: freshet.report.v1.AuditRequest
-	(*AuditResponse)(nil),    // 5: freshet.report.v1.AuditResponse
-	(*ReportRequest)(nil),    // 6: freshet.report.v1.ReportRequest
-	(*ReportResponse)(nil),   // 7: freshet.report.v1.ReportResponse
-	(*Activity)(nil),         // 8: freshet.report.v1.Activity
-	(*TableSize)(nil),        // 9: freshet.report.v1.TableSize
-	(*TableTotal)(nil),       // 10: freshet.report.v1.TableTotal
-	(*Lookups)(nil),          // 11: freshet.report.v1.Lookups
-	(*Table)(nil),            // 12: freshet.report.v1.Table
-	(*Expiry)(nil),           // 13: freshet.report.v1.Expiry
-	(*TrainingRequest)(nil),  // 14: freshet.report.v1.TrainingRequest
-	(*TrainingResponse)(nil), // 15: freshet.report.v1.TrainingResponse
-	(*TableTraining)(nil),    // 16: freshet.report.v1.TableTraining
-	(*Guards)(nil),           // 17: freshet.report.v1.Guards
-	(*Rounding)(nil),         // 18: freshet.report.v1.Rounding
-	(*ErrorSums)(nil),        // 19: freshet.report.v1.ErrorSums
-	(*Enrolment)(nil),        // 20: freshet.report.v1.Enrolment
-	(*RefusedRelay)(nil),     // 21: freshet.report.v1.RefusedRelay
-	(*Group)(nil),            // 22: freshet.report.v1.Group
-	(*Sender)(nil),           // 23: freshet.report.v1.Sender
-	(*Sickness)(nil),         // 24: freshet.report.v1.Sickness
-	(*Link)(nil),             // 25: freshet.report.v1.Link
-	(*Relay)(nil),            // 26: freshet.report.v1.Relay
-	(*HostCounts)(nil),       // 27: freshet.report.v1.HostCounts
-	(*Census)(nil),           // 28: freshet.report.v1.Census
-	(*Audits)(nil),           // 29: freshet.report.v1.Audits
-	(*Trouble)(nil),          // 30: freshet.report.v1.Trouble
-	(*Host)(nil),             // 31: freshet.report.v1.Host
-	(*Releases)(nil),         // 32: freshet.report.v1.Releases
-	nil,                      // 33: freshet.report.v1.Activity.PublishedAgoEntry
-	nil,                      // 34: freshet.report.v1.Activity.LookupsEntry
-	nil,                      // 35: freshet.report.v1.TrainingResponse.TablesEntry
-	nil,                      // 36: freshet.report.v1.Link.ModelsEntry
-	nil,                      // 37: freshet.report.v1.Relay.ModelsEntry
-	nil,                      // 38: freshet.report.v1.Relay.CensusEntry
-	nil,                      // 39: freshet.report.v1.Relay.FormerCensusEntry
-	(*v1.LoadStatus)(nil),    // 40: freshet.v1.LoadStatus
-	(*v1.WriterStatus)(nil),  // 41: freshet.v1.WriterStatus
-	(v1.UnreadyCause)(0),     // 42: freshet.v1.UnreadyCause
+	(*AnnounceRequest)(nil),  // 1: freshet.report.v1.AnnounceRequest
+	(*AnnounceResponse)(nil), // 2: freshet.report.v1.AnnounceResponse
+	(*CatalogRequest)(nil),   // 3: freshet.report.v1.CatalogRequest
+	(*CatalogResponse)(nil),  // 4: freshet.report.v1.CatalogResponse
+	(*LoggedCatalog)(nil),    // 5: freshet.report.v1.LoggedCatalog
+	(*AuditRequest)(nil),     // 6: freshet.report.v1.AuditRequest
+	(*AuditResponse)(nil),    // 7: freshet.report.v1.AuditResponse
+	(*ReportRequest)(nil),    // 8: freshet.report.v1.ReportRequest
+	(*ReportResponse)(nil),   // 9: freshet.report.v1.ReportResponse
+	(*Activity)(nil),         // 10: freshet.report.v1.Activity
+	(*TableSize)(nil),        // 11: freshet.report.v1.TableSize
+	(*TableTotal)(nil),       // 12: freshet.report.v1.TableTotal
+	(*Lookups)(nil),          // 13: freshet.report.v1.Lookups
+	(*Table)(nil),            // 14: freshet.report.v1.Table
+	(*Expiry)(nil),           // 15: freshet.report.v1.Expiry
+	(*TrainingRequest)(nil),  // 16: freshet.report.v1.TrainingRequest
+	(*TrainingResponse)(nil), // 17: freshet.report.v1.TrainingResponse
+	(*TableTraining)(nil),    // 18: freshet.report.v1.TableTraining
+	(*Guards)(nil),           // 19: freshet.report.v1.Guards
+	(*Rounding)(nil),         // 20: freshet.report.v1.Rounding
+	(*ErrorSums)(nil),        // 21: freshet.report.v1.ErrorSums
+	(*Enrolment)(nil),        // 22: freshet.report.v1.Enrolment
+	(*RefusedRelay)(nil),     // 23: freshet.report.v1.RefusedRelay
+	(*Group)(nil),            // 24: freshet.report.v1.Group
+	(*Sender)(nil),           // 25: freshet.report.v1.Sender
+	(*Sickness)(nil),         // 26: freshet.report.v1.Sickness
+	(*Link)(nil),             // 27: freshet.report.v1.Link
+	(*Relay)(nil),            // 28: freshet.report.v1.Relay
+	(*HostCounts)(nil),       // 29: freshet.report.v1.HostCounts
+	(*Census)(nil),           // 30: freshet.report.v1.Census
+	(*Audits)(nil),           // 31: freshet.report.v1.Audits
+	(*Trouble)(nil),          // 32: freshet.report.v1.Trouble
+	(*Host)(nil),             // 33: freshet.report.v1.Host
+	(*Releases)(nil),         // 34: freshet.report.v1.Releases
+	nil,                      // 35: freshet.report.v1.Activity.PublishedAgoEntry
+	nil,                      // 36: freshet.report.v1.Activity.LookupsEntry
+	nil,                      // 37: freshet.report.v1.TrainingResponse.TablesEntry
+	nil,                      // 38: freshet.report.v1.Link.ModelsEntry
+	nil,                      // 39: freshet.report.v1.Relay.ModelsEntry
+	nil,                      // 40: freshet.report.v1.Relay.CensusEntry
+	nil,                      // 41: freshet.report.v1.Relay.FormerCensusEntry
+	(*v1.LoadStatus)(nil),    // 42: freshet.v1.LoadStatus
+	(*v1.WriterStatus)(nil),  // 43: freshet.v1.WriterStatus
+	(v1.UnreadyCause)(0),     // 44: freshet.v1.UnreadyCause
 }
 var file_report_proto_depIdxs = []int32{
-	3,  // 0: freshet.report.v1.CatalogResponse.logged:type_name -> freshet.report.v1.LoggedCatalog
-	23, // 1: freshet.report.v1.ReportResponse.sender:type_name -> freshet.report.v1.Sender
-	22, // 2: freshet.report.v1.ReportResponse.groups:type_name -> freshet.report.v1.Group
-	26, // 3: freshet.report.v1.ReportResponse.relays:type_name -> freshet.report.v1.Relay
-	26, // 4: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
-	20, // 5: freshet.report.v1.ReportResponse.enrolment:type_name -> freshet.report.v1.Enrolment
-	12, // 6: freshet.report.v1.ReportResponse.tables:type_name -> freshet.report.v1.Table
-	40, // 7: freshet.report.v1.ReportResponse.loads:type_name -> freshet.v1.LoadStatus
-	32, // 8: freshet.report.v1.ReportResponse.releases:type_name -> freshet.report.v1.Releases
-	41, // 9: freshet.report.v1.ReportResponse.writers:type_name -> freshet.v1.WriterStatus
-	8,  // 10: freshet.report.v1.ReportResponse.activity:type_name -> freshet.report.v1.Activity
-	9,  // 11: freshet.report.v1.Activity.sizes:type_name -> freshet.report.v1.TableSize
-	10, // 12: freshet.report.v1.Activity.published:type_name -> freshet.report.v1.TableTotal
-	10, // 13: freshet.report.v1.Activity.sent:type_name -> freshet.report.v1.TableTotal
-	10, // 14: freshet.report.v1.Activity.staleness:type_name -> freshet.report.v1.TableTotal
-	33, // 15: freshet.report.v1.Activity.published_ago:type_name -> freshet.report.v1.Activity.PublishedAgoEntry
-	34, // 16: freshet.report.v1.Activity.lookups:type_name -> freshet.report.v1.Activity.LookupsEntry
-	10, // 17: freshet.report.v1.Lookups.tables:type_name -> freshet.report.v1.TableTotal
-	18, // 18: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
-	17, // 19: freshet.report.v1.Table.guards:type_name -> freshet.report.v1.Guards
-	13, // 20: freshet.report.v1.Table.expiry:type_name -> freshet.report.v1.Expiry
-	35, // 21: freshet.report.v1.TrainingResponse.tables:type_name -> freshet.report.v1.TrainingResponse.TablesEntry
-	19, // 22: freshet.report.v1.Rounding.stored:type_name -> freshet.report.v1.ErrorSums
-	19, // 23: freshet.report.v1.Rounding.looked_up:type_name -> freshet.report.v1.ErrorSums
-	21, // 24: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
-	25, // 25: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
-	24, // 26: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
-	23, // 27: freshet.report.v1.Sender.unheard:type_name -> freshet.report.v1.Sender
-	36, // 28: freshet.report.v1.Link.models:type_name -> freshet.report.v1.Link.ModelsEntry
-	23, // 29: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
-	37, // 30: freshet.report.v1.Relay.models:type_name -> freshet.report.v1.Relay.ModelsEntry
+	5,  // 0: freshet.report.v1.CatalogResponse.logged:type_name -> freshet.report.v1.LoggedCatalog
+	25, // 1: freshet.report.v1.ReportResponse.sender:type_name -> freshet.report.v1.Sender
+	24, // 2: freshet.report.v1.ReportResponse.groups:type_name -> freshet.report.v1.Group
+	28, // 3: freshet.report.v1.ReportResponse.relays:type_name -> freshet.report.v1.Relay
+	28, // 4: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
+	22, // 5: freshet.report.v1.ReportResponse.enrolment:type_name -> freshet.report.v1.Enrolment
+	14, // 6: freshet.report.v1.ReportResponse.tables:type_name -> freshet.report.v1.Table
+	42, // 7: freshet.report.v1.ReportResponse.loads:type_name -> freshet.v1.LoadStatus
+	34, // 8: freshet.report.v1.ReportResponse.releases:type_name -> freshet.report.v1.Releases
+	43, // 9: freshet.report.v1.ReportResponse.writers:type_name -> freshet.v1.WriterStatus
+	10, // 10: freshet.report.v1.ReportResponse.activity:type_name -> freshet.report.v1.Activity
+	11, // 11: freshet.report.v1.Activity.sizes:type_name -> freshet.report.v1.TableSize
+	12, // 12: freshet.report.v1.Activity.published:type_name -> freshet.report.v1.TableTotal
+	12, // 13: freshet.report.v1.Activity.sent:type_name -> freshet.report.v1.TableTotal
+	12, // 14: freshet.report.v1.Activity.staleness:type_name -> freshet.report.v1.TableTotal
+	35, // 15: freshet.report.v1.Activity.published_ago:type_name -> freshet.report.v1.Activity.PublishedAgoEntry
+	36, // 16: freshet.report.v1.Activity.lookups:type_name -> freshet.report.v1.Activity.LookupsEntry
+	12, // 17: freshet.report.v1.Lookups.tables:type_name -> freshet.report.v1.TableTotal
+	20, // 18: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
+	19, // 19: freshet.report.v1.Table.guards:type_name -> freshet.report.v1.Guards
+	15, // 20: freshet.report.v1.Table.expiry:type_name -> freshet.report.v1.Expiry
+	37, // 21: freshet.report.v1.TrainingResponse.tables:type_name -> freshet.report.v1.TrainingResponse.TablesEntry
+	21, // 22: freshet.report.v1.Rounding.stored:type_name -> freshet.report.v1.ErrorSums
+	21, // 23: freshet.report.v1.Rounding.looked_up:type_name -> freshet.report.v1.ErrorSums
+	23, // 24: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
+	27, // 25: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
+	26, // 26: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
+	25, // 27: freshet.report.v1.Sender.unheard:type_name -> freshet.report.v1.Sender
+	38, // 28: freshet.report.v1.Link.models:type_name -> freshet.report.v1.Link.ModelsEntry
+	25, // 29: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
+	39, // 30: freshet.report.v1.Relay.models:type_name -> freshet.report.v1.Relay.ModelsEntry
 	0,  // 31: freshet.report.v1.Relay.keeping:type_name -> freshet.report.v1.Keeping
-	32, // 32: freshet.report.v1.Relay.releases:type_name -> freshet.report.v1.Releases
-	11, // 33: freshet.report.v1.Relay.lookups:type_name -> freshet.report.v1.Lookups
-	10, // 34: freshet.report.v1.Relay.sent:type_name -> freshet.report.v1.TableTotal
-	29, // 35: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
-	27, // 36: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
-	38, // 37: freshet.report.v1.Relay.census:type_name -> freshet.report.v1.Relay.CensusEntry
-	30, // 38: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
-	39, // 39: freshet.report.v1.Relay.former_census:type_name -> freshet.report.v1.Relay.FormerCensusEntry
-	30, // 40: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
-	30, // 41: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
-	30, // 42: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
-	29, // 43: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
-	42, // 44: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
-	29, // 45: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
-	42, // 46: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
+	34, // 32: freshet.report.v1.Relay.releases:type_name -> freshet.report.v1.Releases
+	13, // 33: freshet.report.v1.Relay.lookups:type_name -> freshet.report.v1.Lookups
+	12, // 34: freshet.report.v1.Relay.sent:type_name -> freshet.report.v1.TableTotal
+	31, // 35: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
+	29, // 36: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
+	40, // 37: freshet.report.v1.Relay.census:type_name -> freshet.report.v1.Relay.CensusEntry
+	32, // 38: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
+	41, // 39: freshet.report.v1.Relay.former_census:type_name -> freshet.report.v1.Relay.FormerCensusEntry
+	32, // 40: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
+	32, // 41: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
+	32, // 42: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
+	31, // 43: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
+	44, // 44: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
+	31, // 45: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
+	44, // 46: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
 	0,  // 47: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
-	32, // 48: freshet.report.v1.Host.releases:type_name -> freshet.report.v1.Releases
-	11, // 49: freshet.report.v1.Host.lookups:type_name -> freshet.report.v1.Lookups
-	11, // 50: freshet.report.v1.Activity.LookupsEntry.value:type_name -> freshet.report.v1.Lookups
-	16, // 51: freshet.report.v1.TrainingResponse.TablesEntry.value:type_name -> freshet.report.v1.TableTraining
-	25, // 52: freshet.report.v1.Link.ModelsEntry.value:type_name -> freshet.report.v1.Link
-	26, // 53: freshet.report.v1.Relay.ModelsEntry.value:type_name -> freshet.report.v1.Relay
-	28, // 54: freshet.report.v1.Relay.CensusEntry.value:type_name -> freshet.report.v1.Census
-	28, // 55: freshet.report.v1.Relay.FormerCensusEntry.value:type_name -> freshet.report.v1.Census
-	6,  // 56: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
-	4,  // 57: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
-	1,  // 58: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
-	14, // 59: freshet.report.v1.TrainingService.Training:input_type -> freshet.report.v1.TrainingRequest
-	7,  // 60: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
-	5,  // 61: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
-	2,  // 62: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
-	15, // 63: freshet.report.v1.TrainingService.Training:output_type -> freshet.report.v1.TrainingResponse
-	60, // [60:64] is the sub-list for method output_type
-	56, // [56:60] is the sub-list for method input_type
+	34, // 48: freshet.report.v1.Host.releases:type_name -> freshet.report.v1.Releases
+	13, // 49: freshet.report.v1.Host.lookups:type_name -> freshet.report.v1.Lookups
+	13, // 50: freshet.report.v1.Activity.LookupsEntry.value:type_name -> freshet.report.v1.Lookups
+	18, // 51: freshet.report.v1.TrainingResponse.TablesEntry.value:type_name -> freshet.report.v1.TableTraining
+	27, // 52: freshet.report.v1.Link.ModelsEntry.value:type_name -> freshet.report.v1.Link
+	28, // 53: freshet.report.v1.Relay.ModelsEntry.value:type_name -> freshet.report.v1.Relay
+	30, // 54: freshet.report.v1.Relay.CensusEntry.value:type_name -> freshet.report.v1.Census
+	30, // 55: freshet.report.v1.Relay.FormerCensusEntry.value:type_name -> freshet.report.v1.Census
+	8,  // 56: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
+	6,  // 57: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
+	3,  // 58: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
+	1,  // 59: freshet.report.v1.AnnouncementService.Announce:input_type -> freshet.report.v1.AnnounceRequest
+	16, // 60: freshet.report.v1.TrainingService.Training:input_type -> freshet.report.v1.TrainingRequest
+	9,  // 61: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
+	7,  // 62: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
+	4,  // 63: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
+	2,  // 64: freshet.report.v1.AnnouncementService.Announce:output_type -> freshet.report.v1.AnnounceResponse
+	17, // 65: freshet.report.v1.TrainingService.Training:output_type -> freshet.report.v1.TrainingResponse
+	61, // [61:66] is the sub-list for method output_type
+	56, // [56:61] is the sub-list for method input_type
 	56, // [56:56] is the sub-list for extension type_name
 	56, // [56:56] is the sub-list for extension extendee
 	0,  // [0:56] is the sub-list for field type_name
@@ -3213,18 +3302,18 @@ func file_report_proto_init() {
 	if File_report_proto != nil {
 		return
 	}
-	file_report_proto_msgTypes[15].OneofWrappers = []any{}
-	file_report_proto_msgTypes[16].OneofWrappers = []any{}
-	file_report_proto_msgTypes[31].OneofWrappers = []any{}
+	file_report_proto_msgTypes[17].OneofWrappers = []any{}
+	file_report_proto_msgTypes[18].OneofWrappers = []any{}
+	file_report_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_report_proto_rawDesc), len(file_report_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
-			NumServices:   3,
+			NumServices:   4,
 		},
 		GoTypes:           file_report_proto_goTypes,
 		DependencyIndexes: file_report_proto_depIdxs,
