@@ -174,8 +174,20 @@ func TestALargeLayerMeetsTheBoundThoughItsImporterDies(t *testing.T) {
 	w.expectNoRefusalBesideALayer(2*bound, func() {})
 }
 
-// The layer needs about half the bound to cross. The sibling has most of one version, but is sent the next from its beginning.
+// The layer needs about half the bound to cross. The sibling has most of one version, and the sender has the next by then.
 func TestALargeLayerThatHasChangedMeetsTheBoundThoughItsImporterDies(t *testing.T) {
+	t.Parallel()
+	w, _, layer := newLayerWorld(t, 200, 66_000)
+	w.run(bound)
+	w.publish([]*history{layer})
+	w.run(3 * time.Second)
+	w.publish([]*history{layer})
+	w.stopWithResets(w.relay("east", int(layer.partition)))
+	w.expectNoRefusalBesideALayer(2*bound, func() {})
+}
+
+// The same, but the next leader has only the next version.
+func TestALargeLayerThatHasChangedMeetsTheBoundThoughItsSenderIsLost(t *testing.T) {
 	if knownbug.StillFails(t, "east-host-0 refused for") {
 		return
 	}
@@ -184,7 +196,7 @@ func TestALargeLayerThatHasChangedMeetsTheBoundThoughItsImporterDies(t *testing.
 	w.publish([]*history{layer})
 	w.run(3 * time.Second)
 	w.publish([]*history{layer})
-	w.stopWithResets(w.relay("east", int(layer.partition)))
+	w.stopWithResets(w.leader)
 	w.expectNoRefusalBesideALayer(2*bound, func() {})
 }
 

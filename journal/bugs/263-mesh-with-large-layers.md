@@ -1,6 +1,6 @@
 # A mesh with large layers refuses after faults until the writes stop
 
-**Fixed in part.** The one cause that repeats is fixed.
+**Fixed in part.** The causes that repeat are fixed.
 
 **Found by** a model that read the journal for known faults.
 
@@ -18,5 +18,12 @@ A sibling subscribes with that part, as the importer would have. And it [does no
 
 **Tests.** `TestALargeLayerMeetsTheBoundThoughItsImportMovesToTheSibling` still refused for 0.9 s with only the first fix. `TestALargeLayerMeetsTheBoundThoughItsImporterDies` is new.
 
-**Left.** A part is of no use once the sender has a newer version of the layer. So one that is published again while it crosses still starts over with each new session. `TestALargeLayerThatHasChangedMeetsTheBoundThoughItsImporterDies` is expected to fail.
+**A layer that has changed.** A part was of no use once the sender had a newer version, so a layer that was published again while it crossed started over with each new session.
+A feed now [keeps the interrupted version](../../internal/feeding/feed/resume.go) for 15 s, and finishes it if the next subscriber has its beginning. The frontier then moves, as it would have without the fault.
+Doing so always failed `TestANewSessionGoesOnWithThePartOfALayerThatHasArrived`, which counts the bytes, so it is done only once the layer has waited for half a target.
+That holds one old version for each feed, for 15 s longer than its session did. It is not done across eras, since the origin may have lost that version.
+`TestALargeLayerThatHasChangedMeetsTheBoundThoughItsImporterDies` refused for 1.4 s without this, and `TestANewSessionFinishesTheVersionOfALayerThatItsReceiverHasBegun` tests its conditions.
+
+**Left.** Another sender has only the newest version. So such a layer still starts over at a change of leader or of route, and if its last piece had left but not arrived.
+`TestALargeLayerThatHasChangedMeetsTheBoundThoughItsSenderIsLost` is expected to fail.
 The audit's seed was played once after the fixes, and held, though one region failed lookups for 151 s. It had failed only at times, so that proves little.

@@ -145,15 +145,26 @@ func (s *Sender) RowDemand(now time.Duration) priority.Demand {
 	return f.partition.planner.Demand(f.PendingSince(), max(bytes-f.order.layers.bytes, 1))
 }
 
+// beginTransfer takes up the first of the waiting layers.
+func (s *Sender) beginTransfer(now time.Duration) {
+	partition, waiting := s.feed.partition, s.feed.order.layers.first()
+	ref := s.feed.backlog.At(waiting.ticket).Ref
+	table, newest := partition.table(ref), partition.row(ref)
+	t, interrupted := s.takeInterrupted(now, table.ID(), newest, waiting.floor)
+	if !interrupted {
+		t = newTransfer(table.ID(), newest, nil)
+		partition.Rows.CheckLeaving(table, newest)
+	}
+	t.began = now
+	s.resume(&t)
+	s.transfers = append(s.transfers, t)
+}
+
 // NextPiece returns the next piece of a dense layer. HasLayer must be true.
 func (s *Sender) NextPiece(now time.Duration, pace Pace) *wire.Message {
 	partition := s.feed.partition
 	if len(s.transfers) == 0 {
-		ref := s.feed.backlog.At(s.feed.order.layers.first().ticket).Ref
-		s.transfers = append(s.transfers, newTransfer(partition.table(ref).ID(), partition.row(ref), nil))
-		partition.Rows.CheckLeaving(partition.table(ref), s.transfers[0].Row)
-		s.transfers[0].began = now
-		s.resume(&s.transfers[0])
+		s.beginTransfer(now)
 	}
 	t := &s.transfers[0]
 	end := min(t.offset+pace.Bytes, len(t.Value))

@@ -3,6 +3,7 @@ package feed
 import (
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -12,6 +13,59 @@ import (
 // that has the same version goes on from there. The checksum in the last piece covers the whole layer, whoever sent its beginning.
 //
 // The import may also pass to a sibling. So that is sent the part as it grows, and subscribes with it in the same way.
+//
+// A layer that is published often has a newer version by then, and the receiver's frontier would wait for both. So a feed
+// keeps the version that its last session was sending, for long enough that the region can subscribe again.
+
+// keepInterrupted is longer than an import or a route takes to move. The version's bytes stay in memory meanwhile, as they did in the session.
+const keepInterrupted = 15 * time.Second
+
+// interruption is the transfer that a feed's session left unfinished. The zero value is none.
+type interruption struct {
+	transfer
+	// noticed is when a tick first found it, or zero.
+	noticed time.Duration
+}
+
+// noteInterruption is called as the feed's session ends.
+func (f *Feed) noteInterruption() {
+	if s := f.sender; s != nil && len(s.transfers) > 0 && s.transfers[0].repair == nil {
+		f.interrupted = interruption{transfer: s.transfers[0]}
+	}
+	if f.partition.Rows.Damaged() || f.partition.Unverified {
+		f.interrupted = interruption{}
+	}
+}
+
+// expire frees the transfer once it has been kept for long enough. Call it at every tick.
+func (i *interruption) expire(now time.Duration) {
+	switch {
+	case i.Value == nil:
+	case i.noticed == 0:
+		i.noticed = now
+	case now-i.noticed > keepInterrupted:
+		*i = interruption{}
+	}
+}
+
+// takeInterrupted returns the version to send in place of a waiting layer's newest: one that is
+// interrupted, of which the receiver has the beginning, and which would raise the layer's floor.
+// That takes more bytes, so it is only for a layer that the receiver has lacked for half a target. A younger one has time
+// to start over, and a receiver with no proof is not serving.
+func (s *Sender) takeInterrupted(now time.Duration, table row.Table, newest row.Row, floor row.Version) (t transfer, found bool) {
+	f := s.feed
+	if t = f.interrupted.transfer; t.table != table || t.Key != newest.Key {
+		return transfer{}, false
+	}
+	f.interrupted = interruption{}
+	begun := s.partialLayer == (layerName{table, t.Key, t.Version}) && s.partialBytes > 0
+	// A version of an earlier era may be one that the origin has lost.
+	between := floor < t.Version && t.Version < newest.Version && t.Version.Era() == newest.Version.Era()
+	born := f.order.born(floor)
+	pressing := born != frontier.Never && now-born >= f.partition.planner.Target()/2
+	t.offset = 0
+	return t, begun && between && pressing && !newest.Deleted()
+}
 
 // PartialLayer is the beginning of one version of a dense layer. The zero value is none.
 type PartialLayer struct {

@@ -65,6 +65,7 @@ func (p *Partition) Step(now time.Duration) {
 	}
 	for _, f := range p.feeds {
 		f.walks.step(now, &left)
+		f.interrupted.expire(now)
 	}
 }
 
