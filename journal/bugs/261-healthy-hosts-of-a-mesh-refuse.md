@@ -33,6 +33,17 @@ Another is taken only if it carries over 15% more. We did not change the cost it
 The neighbour passes the bound too, since it had that partition from the region that was cut. And all that the origin sent into the cut crosses again uncoded.
 With five times the rows and the bound, the peak is 31.4 s of 30. With ten times, nothing is refused.
 
+Two trials in the simulation, neither kept, showed that the waits are the smaller part:
+
+| trial | the west refuses for |
+|---|---|
+| none | 14.7 s |
+| no wait for a route over 0.2 s | 13.5 s |
+| a sender that stops 0.2 s into a cut, as a congestion window would make it | 14.7 s |
+| both | 5.7 s |
+
+The rest is probably the backlog, which crosses uncoded on a full link while the frontier stands still, [as after a sender's death](543-late-partitions-get-half-a-link.md).
+
 **What is left.** Shorter waits would move routes at every election, and each move loses bases. A [handover](264-mesh-refuses-during-a-change-of-relays.md) does not help: the bases are in another site,
 and cost as much to fetch as the rows. Not tried: putting off the return to the plan while a partition has a backlog, and a code that needs the base only at the receiver.
 

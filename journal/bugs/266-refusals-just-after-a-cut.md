@@ -15,6 +15,10 @@ So the default bound has the margin. A short one did not, since only a twelfth o
 The lab's run was not repeated, so the gain is worked out, and not measured.
 
 **What is left.** The simulation's bound is 6 s, and its link is already sending the oldest rows first. Its host is 1.5 s old before a cut of 3.2 s.
-Resuming takes 0.9 s, and the rows that fell due 1.2 more, so it reaches 6.4 s. Only a quicker resumption could help that.
+Resuming takes 0.9 s, and the rows that fell due 1.2 more, so it reaches 6.4 s. We took those for rows that had waited.
+
+**A later trace.** They are mostly the rows that were sent into the cut. The simulation's sender goes on at its full rate for the 2 s until it hangs up, and the next session finds all those rows lacking, with the receiver's frontier for their floor.
+So the frontier stands still until all have crossed again. With a sender that stops once 0.2 s of its frames are undelivered, as a congestion window would make it, the test passes.
+The simulation was left as it is, since how much a real kernel takes into a cut was not measured. A rule that sends no rows while echoes are late would repeat TCP's, and would stall a region whose way back is full.
 
 **Tests.** `TestAShortBoundLeavesSecondsToResumeAfterTheCut`. `TestAFullLinkOutlastsItsCutUnderAShortBound` is expected to fail. Its host refuses only if the cut breaks the connections.
