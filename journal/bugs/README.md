@@ -603,6 +603,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1266: [A region refused beside idle bandwidth](1266-a-region-refuses-beside-idle-bandwidth.md)
 - 1860: [Late rows do not borrow an idle share](1860-late-rows-do-not-borrow.md) (open)
 - 1270: [Some bytes cross a link outside its budget](1270-bytes-outside-the-budget.md) (open)
+- 1920: [A region that returns makes the others staler, though each has its own link](1920-a-returning-region-slows-the-others-on-direct-links.md) (open)
 - 1269: [A failing name server erased the last answer, and stranded nodes that started](1269-a-failing-name-server-strands-nodes.md)
 - 1281: [Dense layers took hosts and relays far past their memory limit](1281-layers-pass-the-memory-limit.md)
 - 1282: [The kernel kills a host that shares its limit with another process](1282-host-under-a-shared-limit.md)
