@@ -246,6 +246,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Where a replay spends its time](where-a-replay-spends-its-time.md)
 - [Getting back to the log on four cores](back-to-the-log.md)
 - [Rounds in place of a backlog for each host](rounds-in-place-of-backlogs.md)
+- [Audits beside rounds](audits-beside-rounds.md)
 - [Tries against stamps, rounds and the ration](tries-against-stamps-and-rounds.md)
 - [A relay whose machine is robbed](a-robbed-relay.md)
 - [Moving a relay's work is an experiment](a-move-is-an-experiment.md)

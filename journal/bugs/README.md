@@ -650,6 +650,10 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1910: [A relay that stood by fell behind until it refused, with idle cores](1910-standing-by-relay-falls-behind-on-a-full-network.md)
 - 1911: [Groups move in a storm when trainers start at their full rate](1911-groups-move-in-a-storm-at-the-start.md) (open)
 - 1791: [A round waits for a ping after every few small tables](1791-round-waits-between-small-tables.md)
+- 1830: [A host that lives on rounds is never ready after a clean restart](1830-slow-host-is-never-verified.md)
+- 1831: [A host says that the origin has lost publishes, though nothing is lost](1831-false-word-of-lost-publishes.md)
+- 1832: [A host that lives on rounds is never audited](1832-slow-host-is-never-audited.md)
+- 1940: [A session with only dense layers waited for a place in silence](1940-dense-only-session-waits-in-silence.md)
 - 1341: [A stalled group stopped its leader's other groups](1341-stalled-group-stops-its-leaders-other-groups.md)
 - 1342: [Two slow followers starved the few groups that needed them](1342-slow-followers-starve-groups.md) (fixed in part)
 - 1800: [A node with slow writes never caught up, though no group needed it](1800-slow-writes-never-catch-up.md)

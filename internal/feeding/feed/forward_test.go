@@ -26,7 +26,7 @@ type hop struct {
 	// raw and forwarded count the bytes of blocks that were sent in each way.
 	raw, forwarded int
 	// These are for each turn's Pace.
-	narrow, strained, yields bool
+	narrow, strained, yields, serving bool
 	// check, if set, replaces checkFrontier.
 	check func()
 }
@@ -82,7 +82,7 @@ func (r *region) publish() {
 
 // send takes one turn, and answers a ping.
 func (h *hop) send() {
-	pace := Pace{Bytes: 6 << 10, BytesPerSecond: math.Inf(1), Narrow: h.narrow, Strained: h.strained, Yields: h.yields}
+	pace := Pace{Bytes: 6 << 10, BytesPerSecond: math.Inf(1), Narrow: h.narrow, Strained: h.strained, Yields: h.yields, Serving: h.serving}
 	h.inFlight = h.sender.Next(*h.now, pace, new(Scratch), h.inFlight)
 	if h.sender.HasLayer() {
 		h.inFlight = append(h.inFlight, h.sender.NextPiece(*h.now, pace))
@@ -96,7 +96,7 @@ func (h *hop) send() {
 func (h *hop) deliver() {
 	var replies []func() error
 	for _, message := range h.inFlight {
-		if message.GetAudited() != nil {
+		if message.GetAudited() != nil || message.GetVerified() != nil {
 			continue // it is for the copy, and not for its Receiver
 		}
 		h.raw += len(message.GetRows().GetBlock())

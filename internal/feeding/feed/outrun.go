@@ -9,11 +9,11 @@ import (
 // receiver's frontier would stand still with it. Rows merge while they wait for a round, so that ends however fast they change.
 
 // stopOutrun follows each logged block. A session leaves the log if it still needs a block that has got too old.
-// It does so much sooner if its comparison is held up, or if its tail is waiting for a turn.
+// It does so much sooner if its comparison or verification is held up, or if its tail is waiting for a turn.
 func (p *Partition) stopOutrun(now time.Duration) {
 	log, limit := &p.log, p.tailLimit()
 	for _, s := range slices.Backward(log.readers) {
-		waits := s.Waits() || s.Forwarding() && (s.ComparesRows() || s.feed.hasPendingRows())
+		waits := s.Waits() || s.Forwarding() && (s.ComparesRows() || s.owesVerification() || s.feed.hasPendingRows())
 		if oldest := s.cursor.Unacknowledged; waits && log.SizeFrom(oldest).Memory > limit || p.isTooOld(now, oldest) {
 			s.leaveLog(outrunByLog)
 		}

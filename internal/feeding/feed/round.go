@@ -37,7 +37,8 @@ type round struct {
 	frontier frontier.Floor
 	logged   int64
 	// sent is the bytes of its rows and its tail's.
-	sent int64
+	sent  int64
+	began time.Duration
 }
 
 func (p *Partition) fromNowOn() missed {
@@ -56,9 +57,9 @@ func (s *Sender) maybeBeginRound(now time.Duration) {
 	switch {
 	case s.forwarding == awaitingFill:
 		// The fill will come to all that has changed while it waited, but for tables that are newer than the session.
-		s.beginRound(p.Rows.Tables()[s.tables:])
+		s.beginRound(now, p.Rows.Tables()[s.tables:])
 	case s.forwarding == offTheLog && s.round == nil && !s.Comparing():
-		if s.beginRound(p.Rows.Tables()); s.round != nil && s.outpaced {
+		if s.beginRound(now, p.Rows.Tables()); s.round != nil && s.outpaced {
 			s.missed = p.fromNowOn()
 			return
 		}
@@ -68,9 +69,9 @@ func (s *Sender) maybeBeginRound(now time.Duration) {
 	s.beginTail(now, p.log.Join())
 }
 
-func (s *Sender) beginRound(tables []*rowset.Table) {
+func (s *Sender) beginRound(now time.Duration, tables []*rowset.Table) {
 	p := s.feed.partition
-	s.round = &round{missed: s.missed, frontier: frontier.NewFloor(p.Rows.Frontier), logged: p.log.shortestBytes}
+	s.round = &round{missed: s.missed, frontier: frontier.NewFloor(p.Rows.Frontier), logged: p.log.shortestBytes, began: now}
 	for _, table := range tables {
 		if !table.ID().Dense() && table.Len() > 0 {
 			s.round.tables = append(s.round.tables, image{table: table})
@@ -112,6 +113,7 @@ func (s *Sender) appendRound(now time.Duration, pace Pace, scratch *Scratch, out
 		if len(scratch.changes) > 0 {
 			rows := s.encodeGathered(table, scratch)
 			out, r.sent = append(out, &wire.Message{Body: &wire.Message_Rows{Rows: rows}}), r.sent+int64(len(rows.Block))
+			s.earnAudit(now, len(rows.Block))
 		}
 		// A table with no changed row is work too. A turn that reported none would be the last until the next ping.
 		s.worked += riderRows

@@ -77,6 +77,9 @@ func (s *Sender) verifying() bool {
 	return s.audit.running != nil && s.audit.running.verification != nil
 }
 
+// owesVerification reports whether the receiver is waiting for the result of one.
+func (s *Sender) owesVerification() bool { return s.audit.verifyWanted || s.verifying() }
+
 func (s *Sender) beginVerification() {
 	rows := s.feed.partition.Rows
 	s.audit.verifyWanted = false
@@ -90,7 +93,7 @@ func (s *Sender) continueVerification(pace Pace) *wire.Message {
 	case running.canAsk():
 		return s.appendDigests(0, running, pace, nil, nil)[0] // it has no fill
 	case running.done() && s.hasSentLayers(running.verification.awaited):
-		s.audit.running, s.audit.owed = nil, 0
+		s.audit.running, s.audit.owed, s.audit.earned = nil, 0, 0
 		result := &wire.Verified{Complete: !running.verification.incomplete, SenderFrontier: uint64(running.verification.frontier)}
 		return &wire.Message{Body: &wire.Message_Verified{Verified: result}}
 	}

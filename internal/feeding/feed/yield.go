@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
 
 // A relay lets only a few of its receivers catch up at a time (mux/ration.go). The sessions of the others send no rows, and read none.
@@ -41,11 +42,16 @@ func (s *Sender) appendSignOfLife(now time.Duration, scratch *Scratch, out []*wi
 		return out
 	}
 	s.activeAt = now
+	scratch.changes, scratch.slots = scratch.changes[:0], scratch.slots[:0]
+	return append(out, &wire.Message{Body: &wire.Message_Rows{Rows: s.encodeGathered(s.rowTable(), scratch)}})
+}
+
+// rowTable returns any table that is not dense, or nil. A session that has none never yields.
+func (s *Sender) rowTable() *rowset.Table {
 	for _, table := range s.feed.partition.Rows.Tables() {
 		if !table.ID().Dense() {
-			scratch.changes, scratch.slots = scratch.changes[:0], scratch.slots[:0]
-			return append(out, &wire.Message{Body: &wire.Message_Rows{Rows: s.encodeGathered(table, scratch)}})
+			return table
 		}
 	}
-	return out
+	return nil
 }

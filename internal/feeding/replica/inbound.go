@@ -225,7 +225,7 @@ func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wir
 	// Not before: by the old history, the new marks could seem to settle a doubt.
 	if progress := message.GetProgress(); progress != nil && err == nil {
 		in.hearProgress(context.Now, progress)
-		c.noteFallenMarks(marked)
+		c.noteFallenMarks(context.Now, marked)
 		in.Peer.noteMark(context.Now, c.Partition.Timeline.AsOf(c.Partition.Timeline.Newest()), progress, context.PingSent)
 		c.Policy.HandleProgress(context.Now, in)
 		in.askToVerify(context.Now)

@@ -23,6 +23,9 @@ type lostRows struct {
 	found bool
 	// marksFell says that the marks have fallen below the frontier, and are there still.
 	marksFell bool
+	// highestMark is the highest since they last fell. Its version had been issued by the time that it arrived.
+	highestMark        row.Version
+	highestMarkArrived time.Duration
 	// quarantineWanted says that they should be quarantined. quarantined names the state that was last quarantined.
 	quarantineWanted bool
 	quarantined      string
@@ -54,9 +57,20 @@ func (c *Copy) noteLostRows(now time.Duration) {
 }
 
 // noteFallenMarks follows a Progress. Only a restored origin makes a mark that is later than another, and lower.
-func (c *Copy) noteFallenMarks(before row.Version) {
-	if newest := c.Partition.Timeline.Newest(); newest < before && newest < c.Partition.Rows.Ceiling() {
-		c.lostRows.found, c.lostRows.marksFell = true, true
+//
+// But a delay makes a mark look older, so one that came by a prompter way may only seem later. That is reason enough
+// to keep the rows. It is proof only if the lower mark is from after the higher one had arrived.
+func (c *Copy) noteFallenMarks(now time.Duration, before row.Version) {
+	l, timeline := &c.lostRows, c.Partition.Timeline
+	newest := timeline.Newest()
+	belowRows := newest < c.Partition.Rows.Ceiling()
+	l.found = l.found || newest < before && belowRows
+	fell := newest < l.highestMark && timeline.AsOf(newest) > l.highestMarkArrived
+	if fell && belowRows {
+		l.found, l.marksFell = true, true
+	}
+	if fell || newest > l.highestMark {
+		l.highestMark, l.highestMarkArrived = newest, now
 	}
 }
 

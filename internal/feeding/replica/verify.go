@@ -52,8 +52,10 @@ func (in *Inbound) fromUnverified(message *wire.Message) bool {
 //
 // Inside a site it lets the session catch up first. Each pending row would spoil the digest
 // of its range, which would be narrowed to a few rows in further round trips, and then listed.
+// But a slow receiver never catches up. So it waits only while its frontier is too old for it to be restored anyway.
 func (in *Inbound) askToVerify(now time.Duration) {
-	if in.Peer.Local() && in.Receiver.State() != feed.CaughtUp && in.Peer.Gaining(now, in.began) {
+	catchingUp := in.Receiver.State() != feed.CaughtUp && in.Peer.Gaining(now, in.began)
+	if in.Peer.Local() && catchingUp && in.copy.AsOf() < in.began {
 		return
 	}
 	if in.AwaitsVerification() && !in.Receiver.Verifying() && now >= in.verifyAt {
