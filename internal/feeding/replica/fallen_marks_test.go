@@ -10,15 +10,18 @@ import (
 )
 
 // Bug 1831. The mark of version 20 arrives at 100 s, by a way that makes it look 2 s old. Then lower ones come, and then none.
-func TestALowerMarkShowsALossOnlyIfItIsFromAfterTheHigherOneArrived(t *testing.T) {
+func TestALowerMarkShowsALossOnlyIfItIsFromAfterAHigherVersionArrived(t *testing.T) {
 	const arrived = 100 * time.Second
 	for name, story := range map[string]struct {
 		lower []time.Duration
 		lost  bool
+		// paused says that the host had version 15 a minute before, and has only now read the rest.
+		paused bool
 	}{
-		"an earlier mark that only looks later": {[]time.Duration{-time.Second}, false},
-		"a restored origin's":                   {[]time.Duration{time.Second}, true},
-		"one and then the other":                {[]time.Duration{-time.Second, time.Second}, true},
+		"an earlier mark that only looks later": {[]time.Duration{-time.Second}, false, false},
+		"a pause that outlasted a restore":      {[]time.Duration{-time.Second}, true, true},
+		"a restored origin's":                   {[]time.Duration{time.Second}, true, false},
+		"one and then the other":                {[]time.Duration{-time.Second, time.Second}, true, false},
 	} {
 		options := Options{Self: Identity{Name: "host", Site: "east", Role: Host}, Log: slog.New(slog.DiscardHandler)}
 		options.Partitions, options.Groups, options.Target = 1, 1, time.Minute
@@ -27,7 +30,12 @@ func TestALowerMarkShowsALossOnlyIfItIsFromAfterTheHigherOneArrived(t *testing.T
 		hear := func(now time.Duration, mark frontier.Mark) {
 			before := c.Partition.Timeline.Newest()
 			c.Partition.Timeline.Add(mark)
-			c.noteFallenMarks(now, before)
+			c.noteArrival(now)
+			c.noteFallenMarks(before)
+		}
+		if story.paused {
+			c.Partition.Rows.RaiseCeiling(15)
+			c.noteArrival(arrived - time.Minute)
 		}
 		c.Partition.Rows.RaiseCeiling(20)
 		c.Partition.Rows.Advance(20)

@@ -205,6 +205,7 @@ func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wir
 	marked, changed, frontier := c.Partition.Timeline.Newest(), c.Partition.Changed, c.Partition.Rows.Frontier
 	wasBehind := in.Receiver.State() != feed.CaughtUp
 	err := in.apply(context, incarnation, message)
+	c.noteArrival(context.Now)
 	if wasBehind && in.Receiver.State() == feed.CaughtUp {
 		in.Peer.gainedAt.Store(int64(context.Now))
 	}
@@ -225,7 +226,7 @@ func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wir
 	// Not before: by the old history, the new marks could seem to settle a doubt.
 	if progress := message.GetProgress(); progress != nil && err == nil {
 		in.hearProgress(context.Now, progress)
-		c.noteFallenMarks(context.Now, marked)
+		c.noteFallenMarks(marked)
 		in.Peer.noteMark(context.Now, c.Partition.Timeline.AsOf(c.Partition.Timeline.Newest()), progress, context.PingSent)
 		c.Policy.HandleProgress(context.Now, in)
 		in.askToVerify(context.Now)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -23,15 +24,40 @@ type lostRows struct {
 	found bool
 	// marksFell says that the marks have fallen below the frontier, and are there still.
 	marksFell bool
-	// highestMark is the highest since they last fell. Its version had been issued by the time that it arrived.
-	highestMark        row.Version
-	highestMarkArrived time.Duration
+	// highestMark is the highest since they last fell.
+	highestMark row.Version
+	// latest is the highest version that has come since then, in a row or a mark, and beforeLull the last that came before a lull.
+	// A node that was paused reads what had waited in its sockets, and those times say little of when it was issued.
+	latest, beforeLull arrivedVersion
 	// quarantineWanted says that they should be quarantined. quarantined names the state that was last quarantined.
 	quarantineWanted bool
 	quarantined      string
 	// growing names a state since which the copy has only gone on along one history, and so has lost nothing.
 	// If that is the quarantined one, a later state takes its place: an override that is refused may ask for many.
 	growing string
+}
+
+// arrivedVersion is a version, and a time by which it had been issued.
+type arrivedVersion struct {
+	version row.Version
+	at      time.Duration
+}
+
+// refutes reports whether a mark says that less had been published, at a later time.
+func (a arrivedVersion) refutes(mark frontier.Mark) bool {
+	return mark.Version < a.version && mark.AsOf > a.at
+}
+
+// noteArrival follows each message from a sender.
+func (c *Copy) noteArrival(now time.Duration) {
+	const lull = time.Second
+	l := &c.lostRows
+	if version := max(c.Partition.Rows.Ceiling(), c.Partition.Timeline.Newest()); version > l.latest.version {
+		if now-l.latest.at >= lull {
+			l.beforeLull = l.latest
+		}
+		l.latest = arrivedVersion{version, now}
+	}
 }
 
 // heldClaim is the highest version that may be among the copy's rows.
@@ -59,19 +85,18 @@ func (c *Copy) noteLostRows(now time.Duration) {
 // noteFallenMarks follows a Progress. Only a restored origin makes a mark that is later than another, and lower.
 //
 // But a delay makes a mark look older, so one that came by a prompter way may only seem later. That is reason enough
-// to keep the rows. It is proof only if the lower mark is from after the higher one had arrived.
-func (c *Copy) noteFallenMarks(now time.Duration, before row.Version) {
+// to keep the rows. It is proof only if the lower mark is from after a higher version had arrived.
+func (c *Copy) noteFallenMarks(before row.Version) {
 	l, timeline := &c.lostRows, c.Partition.Timeline
 	newest := timeline.Newest()
 	belowRows := newest < c.Partition.Rows.Ceiling()
 	l.found = l.found || newest < before && belowRows
-	fell := newest < l.highestMark && timeline.AsOf(newest) > l.highestMarkArrived
-	if fell && belowRows {
+	mark := frontier.Mark{Version: newest, AsOf: timeline.AsOf(newest)}
+	if newest < l.highestMark && belowRows && (l.latest.refutes(mark) || l.beforeLull.refutes(mark)) {
 		l.found, l.marksFell = true, true
+		l.highestMark, l.latest, l.beforeLull = 0, arrivedVersion{}, arrivedVersion{}
 	}
-	if fell || newest > l.highestMark {
-		l.highestMark, l.highestMarkArrived = newest, now
-	}
+	l.highestMark = max(l.highestMark, newest)
 }
 
 // reportFallenMarks stands in for CheckCeiling once marks have stopped coming, as they do when the loss halts the origin.
