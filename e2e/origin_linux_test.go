@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -42,6 +43,7 @@ func TestAnOriginNodeWithAFullDiskExitsAndLosesNothing(t *testing.T) {
 	c := start(t, smallest())
 	trainer, victim, backup := newTrainer(c.publisher("trainer")), c.Origins[0], t.TempDir()
 	c.must(errors.Join(victim.Stop(), os.CopyFS(backup, os.DirFS(victim.Data))))
+	c.must(os.Remove(filepath.Join(backup, "reserved-room"))) // it holds no data, and was sized for the larger disk
 	if err := syscall.Mount("tmpfs", victim.Data, "tmpfs", 0, "size=2m"); err != nil {
 		t.Skipf("cannot mount a small file system: %v", err)
 	}
