@@ -19,6 +19,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/disk"
+	"github.com/larkfeed/freshet/internal/storage/pinned"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
 
@@ -238,6 +239,11 @@ func (c *Cache) SaveNext(now time.Duration) bool {
 	return true
 }
 
+// diskFailed reports whether the last save failed through the disk's fault. One that was only too slow to keep its layer may succeed next time.
+func (f *file) diskFailed() bool {
+	return f.failure != nil && !errors.Is(f.failure, pinned.ErrTakenBack)
+}
+
 func (f *file) standing(now time.Duration) standing {
 	s := standing{ready: f.copy.Ready(now) == nil}
 	s.changed, s.held = f.copy.Unsaved()
@@ -245,7 +251,7 @@ func (f *file) standing(now time.Duration) standing {
 		s.changed = max(s.held, 1) // the file is as good as missing
 	}
 	f.log.describe(&s)
-	s.logStopped = s.logStopped && f.failure == nil // no hurry mends a disk that fails
+	s.logStopped = s.logStopped && !f.diskFailed() // no hurry mends a disk that fails
 	s.logInterrupted = s.logInterrupted || f.copy.LogsPlainRows()
 	return s
 }

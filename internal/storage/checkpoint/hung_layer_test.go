@@ -82,3 +82,27 @@ func TestACheckpointThatHangsKeepsNoReplacedLayerInMemory(t *testing.T) {
 		t.Error("the checkpoint still had the replaced layer")
 	}
 }
+
+func TestACheckpointWhoseLayerIsTakenBackLeavesTheLastOnesLog(t *testing.T) {
+	folder := disk.NewMemory()
+	r := loggingRelay(t, folder)
+	r.stepWithLayer(0, 1<<20)
+	r.WriteLogs(2 * target)
+	logged := r.version
+	r.duringSave = func() {
+		r.stepWithLayer(0, 1<<20)
+		pinned.TakeBack()
+		pinned.TakeBack()
+		runtime.GC()
+	}
+	if !r.SaveNext(10*target) || !errors.Is(r.Trouble(), pinned.ErrTakenBack) {
+		t.Fatalf("the checkpoint's trouble is %v", r.Trouble())
+	}
+	if got := recovered(t, folder.Clone()); got < logged {
+		t.Errorf("version %d was logged, and %d came back", logged, got)
+	}
+	r.WriteLogs(11 * target)
+	if got := recovered(t, folder.Clone()); got != r.version {
+		t.Errorf("the log has not gone on: version %d of %d came back", got, r.version)
+	}
+}

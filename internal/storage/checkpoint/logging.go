@@ -302,13 +302,13 @@ func (c *Cache) commitLog(f *file) {
 func (c *Cache) abandonLog(f *file) {
 	f.log.mu.Lock()
 	defer f.log.mu.Unlock()
-	if f.failure == nil && f.log.previous != nil {
+	if !f.diskFailed() && f.log.previous != nil {
 		_ = f.log.writer.file.Close() // no start will read it, and the next checkpoint replaces it
 		f.log.writer, f.log.previous, f.log.committed = f.log.previous, nil, true
 		return
 	}
 	c.stopLog(f)
-	if f.failure != nil {
+	if f.diskFailed() {
 		c.removeLogs(f)
 	}
 }
