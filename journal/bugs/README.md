@@ -740,6 +740,8 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1902: [A cache in `self` that another thread replaced was taken for a stale one](1902-cache-in-self-taken-for-stale.md)
 - 1930: [One `set-aside-N` folder could mix two losses](1930-a-folder-mixes-two-losses.md)
 - 1950: [`libfreshet` raised the limit on descriptors, and so aborted a server that uses `select`](1950-library-raises-the-limit-on-descriptors.md)
+- 1970: [A checkpoint whose layer was taken back removed the relay's log](1970-taken-back-checkpoint-removes-the-log.md)
+- 1971: [A full node freed nothing while it was being sent deletes](1971-deletes-hold-up-their-own-compaction.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

@@ -184,3 +184,32 @@ func TestDeletesReachAFullCopyWhichThenGoesOnInTheirRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullCopyFreesDeletedRowsWhileMoreDeletesAreOnTheirWay(t *testing.T) {
+	const rows = 10_000
+	c, wide := newChain(t, "relay"), row.NewTable("wide", row.FP32, 64)
+	c.ways[0].rate = math.Inf(1)
+	host := c.addHost("relay")
+	status := func() replica.CopyStatus { return host.Copy(partition.BaseModel.Copy(0)).Status(c.now) }
+	write := func(value []byte) {
+		for id := range uint64(rows) {
+			c.extra = append(c.extra, exporter.Write{Table: wide, Key: wide.Key(id), Value: value})
+		}
+		c.step()
+		c.extra = nil
+	}
+	write(make([]byte, wide.Width()))
+	c.run(chainTarget / 10)
+	host.SetRoom(&fixedRoom{})
+	c.run(chainTarget / 10)
+	full := status()
+	for i := 2; i < len(c.ways); i++ {
+		c.ways[i].rate = 3000 // so that the deletes take half a target
+	}
+	write(nil)
+	for deleted := c.now; status().Bytes > full.Bytes*9/10; c.step() {
+		if !full.Stopped || status().Tombstones == rows || c.now-deleted > 2*chainTarget {
+			t.Fatalf("it has %d of the deletes, and %d of its %d bytes", status().Tombstones, status().Bytes, full.Bytes)
+		}
+	}
+}

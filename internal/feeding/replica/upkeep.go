@@ -72,7 +72,8 @@ func (c *Copy) compact(now time.Duration) {
 		if !in.Peer.Local() {
 			settled = feed.Streaming // on a full link it never catches up
 		}
-		return in.Receiver.State() < settled || in.Receiver.Verifying()
+		// A session for deletes alone makes no survey, and is there to free this memory.
+		return in.Receiver.State() < settled && !in.Receiver.Prunes() || in.Receiver.Verifying()
 	})
 	if c.saves.Load() > 0 || c.upkeep.sweeping || comparing {
 		return
