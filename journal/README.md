@@ -315,6 +315,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against the line for memory, slower pings and the tags of a silence](tries-against-reservations-pings-and-tags.md)
 - [Second tries against `fixed`, towers, the loader, exports and retirements](second-tries-against-fixed-towers-and-the-loader.md)
 - [Tries against the last fixes to the mirror](tries-against-the-last-mirror-fixes.md)
+- [Tries against narrow tombstones and full nodes](tries-against-tombstones-and-full-nodes.md)
 - [Tries against slow followers' giving way](tries-against-slow-followers.md)
 - [Tries against the groups' shares, inquiries and callers' names](tries-against-shares-inquiries-and-names.md)
 - [Tries against the mirror's marks, casts and digests](tries-against-the-mirrors-marks-casts-and-digests.md)

@@ -71,4 +71,4 @@ Steady deletes now also cause compaction, where their slots used to be reused. T
 
 ## Not done
 
-A full origin still takes deletes of absent ids, at about 32 bytes each ([bug 1880](bugs/1880-full-origin-takes-exempt-writes.md)). No simulation with random faults has a full node.
+A full origin still takes deletes of absent ids, at about 32 bytes each ([bug 1880](bugs/1880-full-origin-takes-exempt-writes.md)). [A tester](tries-against-tombstones-and-full-nodes.md) has since added a simulation with full nodes, and taken the times again.
