@@ -7,6 +7,7 @@
 **Cause.** The handshakes slow all nodes together, so heartbeats come late, and followers depose a leader that is no slower than they are. Each election makes every trainer send again, which slows the nodes more. The earlier remedies all tried to make the storm cheaper. None touched this loop.
 
 **Fix.** If 64 callers connect to a node within 4 s, and one of its ticks then comes 50 ms late, it waits eight times as long for its leaders, and for its followers. That ends 20 s after the crowd. Leases are as short as before, so no promise about rows depends on it.
+[Bug 1955](1955-one-late-tick-slows-failovers.md) has since made the wait depend on the time that the node has lost.
 Lateness alone was rejected, since every pause would then slow the next failover. So was the crowd alone, since relays and trainers are a crowd after every restart, and a node with cores to spare is not harmed by them.
 
 `BenchmarkIntakeOpen -origins 12 -groups 48 -shards 1 -regions 1 -hosts 0 -open-timeout 40s`, with all nodes and trainers on four cores of a busy machine, old and new in turns. Stolen time is that of the whole machine.
