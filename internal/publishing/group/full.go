@@ -56,9 +56,13 @@ func (n *Node) judgeRoom() room {
 	return roomLeft
 }
 
+// lacksRows is also true on an empty folder, until the node has learned that the group has no seat for it.
 func (g *group) lacksRows() bool {
 	m := g.member
-	return g.busy != "" || m != nil && (m.phase != running || m.admission == silent || m.isReplaying() || m.last.compare(m.floor) < 0)
+	if m == nil {
+		return !g.seatless()
+	}
+	return g.busy != "" || m.phase != running || m.admission == silent || m.isReplaying() || m.last.compare(m.floor) < 0
 }
 
 // noteRoom takes what another node has said.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
 func TestALeaderKnowsThatAMemberIsFullUntilItHasRoomOrHasLongBeenAway(t *testing.T) {
@@ -30,6 +31,25 @@ func TestALeaderKnowsThatAMemberIsFullUntilItHasRoomOrHasLongBeenAway(t *testing
 		w.converge()
 		w.run(time.Second)
 		expect(0, false)
+	})
+}
+
+// An empty node has memory to spare, but only until it has the rows again. With a second member down, it cannot get them yet.
+func TestAFullMemberThatHasLostItsDiskCountsAsFullUntilItHasItsRows(t *testing.T) {
+	script(t, 3, 1, func(w *world) {
+		leader, emptied, other := w.machines[0], w.machines[1], w.machines[2]
+		isFull := func() bool { return leader.process.node.HasFullMember(leader.process.clock(), 0) }
+		w.await(5*time.Second, w.leads(leader))
+		emptied.process.node.SetFull(true)
+		w.run(100 * time.Millisecond)
+		emptied.keepDown()
+		other.keepDown()
+		emptied.swapDisk(disk.NewMemory())
+		emptied.bringUp()
+		if w.run(2 * time.Second); !isFull() {
+			w.violate("a member that has yet to fetch its rows counts as having room")
+		}
+		other.bringUp()
 	})
 }
 
