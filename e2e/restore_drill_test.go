@@ -210,6 +210,35 @@ func TestARelaysFolderIsRefusedUnderOtherAddressesUntilItIsAdopted(t *testing.T)
 	})
 }
 
+// A relay that has moved calls the hosts that are noted in its folder. Those of a copy are the live cluster's.
+func TestAnAdoptedRelayForgetsTheHostsOfTheOriginal(t *testing.T) {
+	plan := smallest()
+	plan.TLS = false
+	live := start(t, plan)
+	original, host := live.Relays["europe"][0], live.Hosts[0]
+	notesHost := func(relay *local.Process, want bool) func() error {
+		return func() error {
+			noted, _ := os.ReadFile(filepath.Join(relay.Data, "host-addresses")) // a missing file notes none
+			if strings.Contains(string(noted), `"`+host.Address+`":`) != want {
+				return fmt.Errorf("the host is at %s, and %s has noted %q", host.Address, relay.Data, noted)
+			}
+			return nil
+		}
+	}
+	live.await(notesHost(original, true))
+	folder := live.moveAway(original)[original]
+	plan.Copies = 0
+	copied := live.drillOn(plan, live.moveAway(live.Origins...), false)
+	relay := copied.Relays["europe"][0]
+	relay.Kill()
+	copied.must(os.RemoveAll(relay.Data))
+	copied.must(restore(relay.Data, folder))
+	adopted := exec.CommandContext(copied.ctx, binary, "relay", "--config", copied.ConfigPath, "--name", relay.Name, "--data", relay.Data, "--adopt")
+	copied.must(adopted.Start())
+	copied.await(notesHost(relay, false))
+	copied.must(errors.Join(adopted.Process.Signal(syscall.SIGTERM), adopted.Wait()))
+}
+
 // The drill's file has a region that the backup lacks. Its relays are in the catalog as soon as it is recorded, and yet are no old ones.
 func TestADrillWithARegionThatTheBackupLacksKeepsAwayFromTheLiveCluster(t *testing.T) {
 	plan := smallest()

@@ -27,6 +27,8 @@ const (
 // book is what a process knows of host names. It is safe for concurrent use.
 type book struct {
 	lookup func(host string) ([]netip.Addr, error)
+	// isGone gives a second opinion on a lookup's "no such host".
+	isGone func(host string) bool
 
 	mu    sync.Mutex
 	names map[string]*name
@@ -49,12 +51,12 @@ type name struct {
 }
 
 // names is the process's one book, since many callers make a new connection for each call.
-var names = newBook(func(host string) ([]netip.Addr, error) {
-	return net.DefaultResolver.LookupNetIP(context.Background(), "ip", host) // resolv.conf bounds it
-})
-
-func newBook(lookup func(host string) ([]netip.Addr, error)) *book {
-	return &book{lookup: lookup, names: map[string]*name{}}
+var names = &book{
+	lookup: func(host string) ([]netip.Addr, error) {
+		return net.DefaultResolver.LookupNetIP(context.Background(), "ip", host) // resolv.conf bounds it
+	},
+	isGone: func(host string) bool { return isGone(host, new(net.Dialer).DialContext) },
+	names:  map[string]*name{},
 }
 
 // resolve returns at least one address. It takes a fresh answer if that comes soon, or else the last one.
@@ -115,11 +117,13 @@ func (b *book) refresh(host string) *name {
 	}
 	if !n.running {
 		n.running, n.began, n.done = true, time.Now(), make(chan struct{})
+		hasAnswer := len(n.addresses)+len(n.recalled) > 0
 		go func() {
 			found, err := b.lookup(host)
+			gone := hasAnswer && isNotFound(err) && b.isGone(host)
 			b.mu.Lock()
 			defer b.mu.Unlock()
-			n.record(found, err)
+			n.record(found, err, gone)
 		}()
 	}
 	return n
@@ -136,9 +140,12 @@ func (b *book) forgetUnused() {
 	}
 }
 
-// record ends a lookup. Only another answer replaces an answer. Even "no such host" does not, since that is also
-// what a resolver says when a zone's servers have failed and it has gone on to the next search domain.
-func (n *name) record(found []netip.Addr, err error) {
+// record ends a lookup. A failure leaves the last answer, unless the name is known to be gone. Its address may then
+// be given to another machine, such as one of a restore drill, whose nodes have this cluster's id and names.
+func (n *name) record(found []netip.Addr, err error, gone bool) {
+	if gone {
+		n.addresses, n.recalled = nil, nil
+	}
 	if err == nil {
 		for i, address := range found {
 			found[i] = address.Unmap()

@@ -31,7 +31,36 @@ func TestListsAreReadAsPeopleTypeThem(t *testing.T) {
 	}
 }
 
-func TestOnlyAnotherAnswerReplacesAnAnswer(t *testing.T) {
+// newBook returns a book whose name server never confirms that a name is gone.
+func newBook(lookup func(host string) ([]netip.Addr, error)) *book {
+	return &book{lookup: lookup, isGone: func(string) bool { return false }, names: map[string]*name{}}
+}
+
+func TestANameThatIsGoneLosesItsAnswers(t *testing.T) {
+	old := []netip.Addr{netip.MustParseAddr("10.0.0.1")}
+	synctest.Test(t, func(t *testing.T) {
+		var failure error
+		b := newBook(func(string) ([]netip.Addr, error) { return slices.Clone(old), failure })
+		b.isGone = func(string) bool { return true }
+		b.recall(Answers{"recalled": old, "both": old})
+		for _, host := range []string{"answered", "both"} {
+			if _, err := b.resolve(t.Context(), host); err != nil {
+				t.Fatal(err)
+			}
+		}
+		failure = errNoSuchHost
+		for _, host := range []string{"answered", "recalled", "both"} {
+			if addresses, err := b.resolve(t.Context(), host); !isNotFound(err) {
+				t.Errorf("%s: got %v, %v", host, addresses, err)
+			}
+		}
+		if kept := b.lastAnswers(); len(kept) > 0 {
+			t.Errorf("the next run would recall %v", kept)
+		}
+	})
+}
+
+func TestAFailedLookupLeavesTheLastAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var (
 			delay   time.Duration

@@ -37,9 +37,12 @@ type callers map[string]string
 
 // followHosts keeps the relay's callers in its folder, and announces the relay to those that knew it elsewhere, until ctx ends.
 // No promise rests on the file, so one that cannot be read or written is done without.
-func (r *relay) followHosts(ctx context.Context, folder disk.FS) {
+//
+// An adopted folder may be a copy, whose hosts still belong to the original. They would take this relay's rows
+// as soon as their own relays were down, since it has their cluster's id. So they are forgotten.
+func (r *relay) followHosts(ctx context.Context, folder disk.FS, adopted bool) {
 	saved, known := callers{}, callers{}
-	if checkpoint.Read(folder, callersFile, r.region, func(file io.Reader) error { return json.NewDecoder(file).Decode(&saved) }) == nil {
+	if checkpoint.Read(folder, callersFile, r.region, func(file io.Reader) error { return json.NewDecoder(file).Decode(&saved) }) == nil && !adopted {
 		maps.Copy(known, saved)
 	}
 	heard := map[string]time.Duration{}

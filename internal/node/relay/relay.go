@@ -111,7 +111,7 @@ func Run(ctx context.Context, options Options) error {
 	r.others = newOtherHosts(options.Security.Credentials)
 	defer r.others.close()
 	options.Log.Info("started", "region", r.region, "address", listener.Address(), "serves", r.self.Serves)
-	return errors.Join(r.serve(ctx, listener, folder, options.Log), r.node.Close())
+	return errors.Join(r.serve(ctx, listener, folder, options), r.node.Close())
 }
 
 // addresses returns those of the origin nodes and the relays in the relay's file.
@@ -141,7 +141,7 @@ func (r *relay) listen(options Options) (*port.Port, error) {
 }
 
 // serve runs the relay until stop ends. One that serves then keeps its feeds and lookups going until it has drained.
-func (r *relay) serve(stop context.Context, listener *port.Port, folder disk.FS, log *slog.Logger) error {
+func (r *relay) serve(stop context.Context, listener *port.Port, folder disk.FS, options Options) error {
 	cluster := r.watcher.Current()
 	r.sites = sites.NewMap(r.region)
 	r.apply(cluster)
@@ -171,13 +171,13 @@ func (r *relay) serve(stop context.Context, listener *port.Port, folder disk.FS,
 	go r.disk.run(ctx)
 	tasks.Go(func() error { r.monitor.Run(ctx); return nil })
 	tasks.Go(func() error { r.monitor.RememberHosts(ctx, disk.WhileSigned(folder)); return nil })
-	tasks.Go(func() error { r.followHosts(ctx, disk.WhileSigned(folder)); return nil })
+	tasks.Go(func() error { r.followHosts(ctx, disk.WhileSigned(folder), options.Adopt); return nil })
 	tasks.Go(func() error { namefile.Keep(ctx, folder); return nil })
 	tasks.Go(func() error { headroom.Limit(ctx, garbageBytes); return nil })
 	select {
 	case <-stop.Done():
 		if r.lookups != nil {
-			r.lookups.Drain(log)
+			r.lookups.Drain(options.Log)
 		}
 		finish()
 	case <-ctx.Done():
