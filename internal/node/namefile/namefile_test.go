@@ -1,8 +1,11 @@
 package namefile
 
 import (
+	"net"
 	"net/netip"
+	"os"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/larkfeed/freshet/internal/network/reach"
@@ -23,5 +26,27 @@ func TestOnlyTheMachineThatSavedTheAnswersReadsThem(t *testing.T) {
 	}
 	if got := read(folder, "drill[10.9.0.1]"); got != nil {
 		t.Errorf("another machine read %v", got)
+	}
+}
+
+func TestAMachineIsKnownByItsNameAndItsAddresses(t *testing.T) {
+	name, err := os.Hostname()
+	if err != nil {
+		t.Fatal(err)
+	}
+	assigned, err := net.InterfaceAddrs()
+	if err != nil {
+		t.Fatal(err)
+	}
+	parts := []string{name}
+	for _, address := range assigned {
+		if ip := netip.MustParsePrefix(address.String()).Addr(); ip.IsGlobalUnicast() {
+			parts = append(parts, ip.String())
+		}
+	}
+	for _, part := range parts {
+		if !strings.Contains(thisMachine(), part) {
+			t.Errorf("%q lacks %q", thisMachine(), part)
+		}
 	}
 }
