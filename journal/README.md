@@ -327,5 +327,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against the operator's tools, and an upgrade from `4783cbfe`](tries-against-the-operators-tools.md)
 - [Tries against a full origin, and patience in a crowd](tries-against-a-full-origin.md)
 - [Tries against cancels, held loads and an origin node's readiness](tries-against-cancels-loads-and-readiness.md)
+- [Tries against saved names, announcements and interrupted layers](tries-against-saved-names-and-interrupted-layers.md)
 
 [bugs/](bugs/README.md) has the bugs against the promises, one file each.

@@ -19,9 +19,9 @@ Each node [saves its answers](../../internal/node/namefile/namefile.go), and the
 | Use a saved answer after 200 ms, as one of the same run is | A node that was down for a day would call old addresses first, whenever its resolver is slow. It waits for a failure, or for 8 s |
 | Use the file wherever the folder is | A restore drill has a copy of the folder, and its names have no answers until its pods are up. It would call the live cluster, whose id it shares. So the file is tied to the machine's name and addresses |
 
-**Cost.** A name that was deleted on purpose is still dialled at its last address, until the process ends, and a node goes on with that after a restart. Every peer is checked by name and cluster id.
+**Cost.** A name that was deleted on purpose is still dialled at its last address, until the process ends, and a node goes on with that after a restart. Every peer is checked by name and cluster id. That [was not enough](1926-a-deleted-name-joins-a-drill.md), and such a name is now forgotten.
 
 **What is left.** A pod that is made anew has another address, and so no saved answers. Clients save none.
 
-**Tests.** `TestOnlyAnotherAnswerReplacesAnAnswer` replaces `TestOnlyANameServersWordReplacesAnAnswer`, whose last step demanded the bug. That step failed without the fix. What it checked of the error is now in `TestAFailedDialSaysThatItsNameIsGone`.
+**Tests.** `TestAFailedLookupLeavesTheLastAnswer` replaces `TestOnlyANameServersWordReplacesAnAnswer`, whose last step demanded the bug. That step failed without the fix. What it checked of the error is now in `TestAFailedDialSaysThatItsNameIsGone`.
 `TestAnEarlierRunsAnswerIsUsedOnlyIfNoNameServerGivesOne` and `TestOnlyTheMachineThatSavedTheAnswersReadsThem` test new functions, and so were not run without them. The restart was played on real processes, before and after.

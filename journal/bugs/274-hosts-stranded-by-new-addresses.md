@@ -11,7 +11,7 @@
 **Fix.** The origin nodes keep the [census](285-hosts-vanish-with-their-relay.md) of a relay's last run for 10 minutes, by the relay's name.
 
 A relay also keeps its hosts' addresses in its folder. Once it is ready at another address, it [announces](../../internal/node/relay/announce.go) that to each of them until it connects.
-A host asks there only if no relay that it knows answers, and only once it has a cluster id to check. So a relay of a restore drill draws no host away from live relays.
+A host asks there only if no relay that it knows answers, and only once it has a cluster id to check. So a relay of a restore drill draws no host away from live relays that answer. One on an adopted folder [calls no host](1925-an-adopted-copy-takes-over-live-hosts.md).
 `TestAHostWhoseRelaysHaveAllMovedIsFedIfOneHasKeptItsFolder` failed without the announcements.
 
 **What is left.** If the folders are lost too, the origin would have to record hosts' addresses and send them back. That needs reports that grow with the hosts, on the narrow way back, and a new message down the link.

@@ -741,6 +741,8 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1900: [A Ranker's first call could raise `SystemError` in another thread](1900-first-call-breaks-a-tuple.md)
 - 1901: [Threads compiled one graph many times, or deadlocked](1901-threads-compile-one-graph-many-times.md)
 - 1902: [A cache in `self` that another thread replaced was taken for a stale one](1902-cache-in-self-taken-for-stale.md)
+- 1925: [A relay on an adopted copy took over the live cluster's hosts](1925-an-adopted-copy-takes-over-live-hosts.md)
+- 1926: [A deleted name joined the live cluster to a restore drill](1926-a-deleted-name-joins-a-drill.md)
 - 1930: [One `set-aside-N` folder could mix two losses](1930-a-folder-mixes-two-losses.md)
 - 1950: [`libfreshet` raised the limit on descriptors, and so aborted a server that uses `select`](1950-library-raises-the-limit-on-descriptors.md)
 - 1970: [A checkpoint whose layer was taken back removed the relay's log](1970-taken-back-checkpoint-removes-the-log.md)
