@@ -42,6 +42,11 @@ type Scenario struct {
 	// Concerned matches the hosts that the faults may take out of service. A relay that serves
 	// need not be among them to be down while a fault is on the relay itself.
 	Concerned Patterns
+	// Excuse matches further nodes that may be out of service, but only within a span, which counts from the first fault's beginning.
+	Excuse struct {
+		Nodes       Patterns
+		From, Until Span
+	}
 	// Settle, if set, is how long after the first fault's beginning the figures named settled_ start.
 	Settle Span
 	// Recover, if set, is how long after the last fault's end the figures named recovered_ start.

@@ -103,11 +103,17 @@ func (r *review) node(name string) scenario.Node {
 	return scenario.Node{Name: name}
 }
 
-// excused reports whether the scenario allows an outage: the host is concerned, or it was joining,
+// excused reports whether the scenario allows an outage: the host is concerned, or is excused for all that time, or it was joining,
 // or it is a relay and the outage began while a fault was on that very relay.
 func (r *review) excused(node scenario.Node, outage tally.Outage) bool {
 	if r.Concerned.MatchNode(node) {
 		return true
+	}
+	if excuse := r.Excuse; excuse.Nodes.MatchNode(node) {
+		began := r.events[0].began
+		if began+excuse.From.Model(r.Setting) <= outage.From && outage.To <= began+excuse.Until.Model(r.Setting) {
+			return true
+		}
 	}
 	slack := r.Model(probeSlack)
 	if r.cluster == nil {

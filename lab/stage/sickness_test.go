@@ -124,3 +124,24 @@ func TestOnlyAStruckRelayMayFailProbes(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExcuseCoversOnlyItsSpan(t *testing.T) {
+	for name, c := range map[string]struct {
+		from, to   time.Duration // after the fault began
+		bystanders float64
+	}{
+		"within it":       {6 * time.Minute, 9 * time.Minute, 0},
+		"begun before it": {4 * time.Minute, 9 * time.Minute, 1},
+		"ended after it":  {6 * time.Minute, 11 * time.Minute, 1},
+	} {
+		r := reviewOf(t, scenario.Fault{Do: scenario.Kill})
+		r.Excuse.Nodes, r.Excuse.From.Length, r.Excuse.Until.Length = scenario.Patterns{healthyRelay}, 5*time.Minute, 10*time.Minute
+		began := r.events[0].began
+		r.result.Probed("europe", healthyRelay, began+c.from, began+c.from, errors.New("not ready"))
+		r.result.Probed("europe", healthyRelay, began+c.to, began+c.to, nil)
+		r.reviewOutages(began)
+		if got := r.figures["bystanders_not_ready"]; got != c.bystanders {
+			t.Errorf("%s: got %v bystanders, want %v", name, got, c.bystanders)
+		}
+	}
+}

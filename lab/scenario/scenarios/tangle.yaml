@@ -2,8 +2,10 @@ about: Every way that we know to make a host go backward, on a workload that als
 workload: mixed
 warm_up: 5m
 measure: 45m
+concerned: [europe-host-*, asia-host-*, america-host-0-1]
 # Asia's relays serve too, and its faults keep each of them from up to five minutes of rows, on a link that is ten behind.
-concerned: [europe-host-*, asia-*, america-host-0-1]
+# They must be back one target after the last of those.
+excuse: {nodes: asia-relay-*, from: 5m, until: 21m}
 faults:
   # Hosts are killed while they apply rows, which one relay delivers late and twice.
   - {at: 0m, do: slow, nodes: europe-relay-1, by: 1s, chance: 0.3, for: 12m}
