@@ -303,6 +303,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A new user's first hour with rollbacks, models, checkpoints and the chart](a-new-users-first-hour.md)
 - [Features meet in the audit, one step at a time](features-meet-in-the-audit.md)
 - [Tests that were replaced](tests-that-were-replaced.md)
+- [The remaining easings, and four old scripts](easings-judged-a-second-time.md)
 - [A check of the checkers and tests that changed with receipts and resumes](a-check-of-changed-checkers.md)
 - [The audit's false alarms, and a check that trusted the reader](the-audits-false-alarms.md)
 - [A second reading of the checkers](a-second-reading-of-the-checkers.md)

@@ -639,5 +639,5 @@ With those changes and the stricter put-backs, `cold-starts`, `chaos-direct`, `r
 | The mirror's tests on a GPU attach only to an empty origin, and `lifecycle` lets one command ask or not. | Less is covered. The first needs a GPU, and the second a model of receipts that knows more. |
 | The three tests of a cold start demand the wait for a dead relay. | They stay until that bug is fixed. It has an expected failure. |
 
-**Not reached:** the larger layout and the timing of rows in the runs at scale; the audit's `readyz` and `partial`; the lab's restored deletes; the options that most PyTorch tests patch out; the two tests of memory and garbage;
+**Not reached,** but [judged later](easings-judged-a-second-time.md) with those above: the larger layout and the timing of rows in the runs at scale; the audit's `readyz` and `partial`; the lab's restored deletes; the options that most PyTorch tests patch out; the two tests of memory and garbage;
 the expected failure of bug 113; the tests of the relay's log; the five tests on cores of their own; the longer waits and the surviving mutants of [bug 304](bugs/304-failures-that-were-discarded.md); and the earlier additions to promise 4, the fault model and the manual.

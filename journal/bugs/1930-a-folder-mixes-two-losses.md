@@ -11,7 +11,7 @@ An override of only some groups leaves such a partial folder too, with no restar
 
 **Fix.** It goes only into a folder from whose partitions no override separates it (`storage/checkpoint/losses.go`). The notes in a folder already name each state's highest version, so older folders are judged too.
 Within a group the eras decide. Between groups, the times of the versions are compared with those of the overrides that the node has followed.
-A copy remembers only its last override, so the first partition that passes a folder by notes there which override ended it. The same script then gave two pure folders, and all 600 rows.
+A copy remembers only its last override, so the first partition that passes a folder by notes there which override ended it. The script, which had failed in two runs of two, then gave two pure folders and all 600 rows in two runs of two. With no restart, the old program passes too.
 
 | option | why not |
 |---|---|

@@ -42,6 +42,6 @@ Only the first of these has an expected failure. `$lab` is `sudo go run ./cmd/fr
 | The lab's open publishes went from 128 to 32 after 33,873 timed out (00072ada). | Set `mostCalls` in `lab/traffic/outbox.go` to 128, and run `$lab cost-faults`. |
 | `TestASiblingFillsALinkWhoseWayBackHasATenthOfItsBudget` and `TestTwoRelaysStillFillTheLinkWhileRelaysForNewShardsAreListed` filled 75% and 83% of their links, and got quiet cores (92eff433). | Since bug 500 was fixed, each has filled 98% or more in three runs of three, sharing four cores with five other jobs. That was without the race detector, so they are still `isolated` in `lanes/suites.go`. |
 | `TestAFullLinkFavoursWhatIsSaidToMatter`, which is isolated too, and `TestATrainerStartsWhileTwoOriginNodesCannotReachEachOther` each failed once in CI. | Find the causes. |
-| `tangle` excuses Asia's relays, which refused in two runs of two. | Take the excuse out, and trace the refusals. |
-| The mutants `clock-runs-slow` and `restored-with-frontier-held-back` survived their cluster tests, and got unit tests (75461777, dbe95108). | Restore each `test:` line, and find why it survives. |
+| `tangle` excuses Asia's relays, which refused in two runs of two. | The excuse now [covers only a span](../easings-judged-a-second-time.md). |
+| The mutants `clock-runs-slow` and `restored-with-frontier-held-back` survived their cluster tests, and got unit tests (75461777, dbe95108). | [Both are explained](../easings-judged-a-second-time.md): neither gives a wrong answer in those tests any more. |
 | A constant in `internal/feeding/feed/overflow.go` was raised until it covered a test's 600 rows (fd0930bd). | 7be8fffd added a test beyond it. See that `go test ./internal/simulation -run BesideOverflowedRows` passes without its mark. |
