@@ -22,6 +22,8 @@ Each node [saves its answers](../../internal/node/namefile/namefile.go), and the
 **Cost.** A name that was deleted on purpose is still dialled at its last address, until the process ends, and a node goes on with that after a restart. Every peer is checked by name and cluster id. That [was not enough](1926-a-deleted-name-joins-a-drill.md), and such a name is now forgotten.
 
 **What is left.** A pod that is made anew has another address, and so no saved answers. Clients save none.
+The Go client shares the nodes' rule. The Python client asks glibc, which reports a failing zone as a temporary failure under any search list that we tried, so it keeps its answer.
+It loses it if a second server denies the name. `getaddrinfo` gives the same error for a deleted name, whose answer [must not be kept](1926-a-deleted-name-joins-a-drill.md), so no mock of it can show the difference.
 
 **Tests.** `TestAFailedLookupLeavesTheLastAnswer` replaces `TestOnlyANameServersWordReplacesAnAnswer`, whose last step demanded the bug. That step failed without the fix. What it checked of the error is now in `TestAFailedDialSaysThatItsNameIsGone`.
 `TestAnEarlierRunsAnswerIsUsedOnlyIfNoNameServerGivesOne` and `TestOnlyTheMachineThatSavedTheAnswersReadsThem` test new functions, and so were not run without them. The restart was played on real processes, before and after.
