@@ -219,6 +219,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Toward the full rate](the-full-rate.md)
 - [Where the time goes at three million rows a second](where-the-time-goes-at-three-million.md)
 - [Late runs after the work on speed](late-runs-after-the-speed-work.md)
+- [CI on crowded cores](ci-on-crowded-cores.md)
 - [Where the time goes](where-the-time-goes.md)
 - [A scenario of a thousand trainers](a-scenario-of-a-thousand-trainers.md)
 - [A slice that keeps time](a-slice-that-keeps-time.md)

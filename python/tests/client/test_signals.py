@@ -171,7 +171,7 @@ def test_a_refusal_that_a_handler_has_met_is_raised_again_by_the_next_wait():
 
 
 @pytest.mark.parametrize("id", [0, 99, 100])
-def test_the_rest_of_a_bulk_batch_does_not_land_over_a_handlers_publish(publisher, monkeypatch, id):
+def test_the_rest_of_a_bulk_batch_does_not_land_over_a_handlers_publish(publisher, reader, eventually, monkeypatch, id):
     weights, final = np.ones((100, publisher.table("users").dimension)), []
 
     def halves(batch, _):
@@ -184,5 +184,9 @@ def test_the_rest_of_a_bulk_batch_does_not_land_over_a_handlers_publish(publishe
     monkeypatch.setattr("freshet.publisher.parts_with_room", halves)
     versions = publisher.publish("users", np.arange(100), weights, bulk=True)
     assert versions.all()
-    assert (final[0] in versions) == (id == 99)
+    # Other rows may share the delete's version, by its log entry or by chance in another group. So each row is judged by itself.
+    assert id != 0 or versions[0] < final[0]
+    assert id != 99 or versions[99] == final[0]
+    others = np.setdiff1d(np.arange(100), [id])
+    eventually(lambda: np.array_equal(reader.lookup("users", others).versions, versions[others]))
     assert publisher._read(publisher.table("users"), id, lambda: True) is None
