@@ -184,7 +184,7 @@ def test_the_rest_of_a_bulk_batch_does_not_land_over_a_handlers_publish(publishe
     monkeypatch.setattr("freshet.publisher.parts_with_room", halves)
     versions = publisher.publish("users", np.arange(100), weights, bulk=True)
     assert versions.all()
-    # Other rows may share the delete's version, by its log entry or by chance in another group. So each row is judged by itself.
+    # Other rows may share the delete's version, by its log entry or by chance in another group.
     assert id != 0 or versions[0] < final[0]
     assert id != 99 or versions[99] == final[0]
     others = np.setdiff1d(np.arange(100), [id])
