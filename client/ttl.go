@@ -33,3 +33,11 @@ func (o *Origin) Expire(ctx context.Context, table string, dryRun bool) (rows ui
 	err = calls.Wait()
 	return total.Load(), err
 }
+
+// GiveUpMirrors is the operator's word that a table's missing mirrors will not return, so that the clock of its ttl may run again.
+// It returns their writers. A dry run only lists them.
+func (o *Origin) GiveUpMirrors(ctx context.Context, table string, dryRun bool) (writers []string, err error) {
+	request := &freshetv1.ExpireRequest{Table: table, DryRun: dryRun, MissingMirrors: true}
+	response, err := leader.Ask(ctx, o.leaders, 0, freshetv1.TableServiceClient.Expire, request)
+	return response.GetMissingMirrors(), err
+}

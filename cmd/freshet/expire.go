@@ -18,7 +18,8 @@ type expireCommand struct {
 
 func (*expireCommand) Help() string {
 	return "Rows expire by themselves, unless more than the table's max_expiry_share outlive its ttl at once. " +
-		"Status then says so. This lets those rows go, except any that are published meanwhile."
+		"Status then says so. This lets those rows go, except any that are published meanwhile. " +
+		"It also gives up any silent mirrors that have stopped the table's clock, so that their rows expire in time."
 }
 
 func (c *expireCommand) Run(ctx context.Context) error {
@@ -30,10 +31,21 @@ func (c *expireCommand) Run(ctx context.Context) error {
 	}
 	defer origin.Close()
 	rows, err := origin.Expire(ctx, c.Table, !c.AcceptDataLoss)
-	count := humanize.Comma(int64(rows))
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	missing, err := origin.GiveUpMirrors(ctx, c.Table, !c.AcceptDataLoss)
+	if err != nil {
+		return err
+	}
+	count := humanize.Comma(int64(rows))
+	if len(missing) > 0 {
+		if !c.AcceptDataLoss {
+			return fmt.Errorf("the clock of %s waits for the mirrors %q, and %s rows are held: to let all their rows expire, add --accept-data-loss", c.Table, missing, count)
+		}
+		fmt.Printf("The clock of %s no longer waits for the mirrors %q.\n", c.Table, missing)
+	}
+	switch {
 	case rows == 0:
 		fmt.Printf("No rows of %s are held.\n", c.Table)
 	case !c.AcceptDataLoss:

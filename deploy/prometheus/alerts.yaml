@@ -175,6 +175,14 @@ groups:
           summary: "Too many rows of {{ $labels.table }} have outlived its ttl at once, so they are kept."
           runbook: docs/runbook.md#freshetexpiryheld
 
+      - alert: FreshetExpiryAwaitsMirror
+        expr: max by (site, table) (freshet_table_expiry_missing_mirrors) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A mirror of {{ $labels.table }} is silent, so the clock of its ttl is stopped."
+          runbook: docs/runbook.md#freshetexpiryawaitsmirror
+
       - alert: FreshetMemoryRunningOut
         expr: min by (site, job) (freshet_memory_left_seconds > 0) < +Inf
         for: 1m

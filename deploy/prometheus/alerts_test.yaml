@@ -330,6 +330,21 @@ tests:
               runbook: docs/runbook.md#freshetexpiryheld
       - {alertname: FreshetExpiryHeld, eval_time: 7m}
 
+  - name: one table's mirror is missing for long, and another's restarts
+    interval: 1m
+    input_series:
+      - {series: 'freshet_table_expiry_missing_mirrors{site="training", instance="o1", table="items"}', values: 1x7 0x3}
+      - {series: 'freshet_table_expiry_missing_mirrors{site="training", instance="o1", table="users"}', values: 0x4 1x2 0x3}
+    alert_rule_test:
+      - alertname: FreshetExpiryAwaitsMirror
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: training, table: items}
+            exp_annotations:
+              summary: "A mirror of items is silent, so the clock of its ttl is stopped."
+              runbook: docs/runbook.md#freshetexpiryawaitsmirror
+      - {alertname: FreshetExpiryAwaitsMirror, eval_time: 10m}
+
   - name: one host's memory runs out, and another's does not
     interval: 1m
     input_series:

@@ -862,9 +862,11 @@ type ExpireRequest struct {
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Group uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	// Only count.
-	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DryRun bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// For group 0: leave the held rows, and give up the mirrors that are missing, so that the table's clock runs again.
+	MissingMirrors bool `protobuf:"varint,4,opt,name=missing_mirrors,json=missingMirrors,proto3" json:"missing_mirrors,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExpireRequest) Reset() {
@@ -918,12 +920,21 @@ func (x *ExpireRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *ExpireRequest) GetMissingMirrors() bool {
+	if x != nil {
+		return x.MissingMirrors
+	}
+	return false
+}
+
 type ExpireResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many rows were held, when the group last counted them.
-	Rows          uint64 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rows uint64 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	// Their writers, if the request was for those.
+	MissingMirrors []string `protobuf:"bytes,2,rep,name=missing_mirrors,json=missingMirrors,proto3" json:"missing_mirrors,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExpireResponse) Reset() {
@@ -961,6 +972,13 @@ func (x *ExpireResponse) GetRows() uint64 {
 		return x.Rows
 	}
 	return 0
+}
+
+func (x *ExpireResponse) GetMissingMirrors() []string {
+	if x != nil {
+		return x.MissingMirrors
+	}
+	return nil
 }
 
 type RescueRequest struct {
@@ -1765,13 +1783,15 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x18\n" +
 	"\arelease\x18\x03 \x01(\tR\arelease\"(\n" +
 	"\fDropResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x06R\aversion\"T\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\"}\n" +
 	"\rExpireRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"$\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12'\n" +
+	"\x0fmissing_mirrors\x18\x04 \x01(\bR\x0emissingMirrors\"M\n" +
 	"\x0eExpireResponse\x12\x12\n" +
-	"\x04rows\x18\x01 \x01(\x04R\x04rows\"\x8a\x06\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12'\n" +
+	"\x0fmissing_mirrors\x18\x02 \x03(\tR\x0emissingMirrors\"\x8a\x06\n" +
 	"\rRescueRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x10\n" +

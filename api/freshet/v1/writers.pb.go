@@ -84,7 +84,10 @@ type ReportMirrorRequest struct {
 	// The age of the oldest change to the model that the origin has not acknowledged, or zero.
 	Behind *durationpb.Duration `protobuf:"bytes,3,opt,name=behind,proto3" json:"behind,omitempty"`
 	// The mirror has been closed with everything published, and will report no more.
-	Closed        bool `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
+	Closed bool `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
+	// The full names of the tables that it trains. If its reports stop while those of another such mirror go on, the clocks of
+	// their ttls stop. So a mirror that ends on purpose sends a last report with none. Of ranks that stop together, one lists them.
+	Tables        []string `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +148,13 @@ func (x *ReportMirrorRequest) GetClosed() bool {
 		return x.Closed
 	}
 	return false
+}
+
+func (x *ReportMirrorRequest) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
 }
 
 type ReportMirrorResponse struct {
@@ -320,12 +330,13 @@ var File_freshet_v1_writers_proto protoreflect.FileDescriptor
 const file_freshet_v1_writers_proto_rawDesc = "" +
 	"\n" +
 	"\x18freshet/v1/writers.proto\x12\n" +
-	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\x8e\x01\n" +
+	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\xa6\x01\n" +
 	"\x13ReportMirrorRequest\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
 	"\x06behind\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06behind\x12\x16\n" +
-	"\x06closed\x18\x04 \x01(\bR\x06closed\"\x16\n" +
+	"\x06closed\x18\x04 \x01(\bR\x06closed\x12\x16\n" +
+	"\x06tables\x18\x05 \x03(\tR\x06tables\"\x16\n" +
 	"\x14ReportMirrorResponse\"\xaa\x01\n" +
 	"\fWriterStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +

@@ -26,10 +26,9 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// WriterService takes what trainers say of themselves, for OperatorService.Status to show.
-// Every origin node serves it. No promise rests on it, and nothing of it is stored on disk.
+// WriterService takes what trainers say of themselves, for OperatorService.Status to show. Every origin node serves it.
 type WriterServiceClient interface {
-	// ReportMirror says how far a writer's mirror is behind its trainer. Call it on any node every few seconds.
+	// ReportMirror says how far a writer's mirror is behind its trainer. Call it on the leader of group 0 every two seconds.
 	ReportMirror(ctx context.Context, in *ReportMirrorRequest, opts ...grpc.CallOption) (*ReportMirrorResponse, error)
 }
 
@@ -55,10 +54,9 @@ func (c *writerServiceClient) ReportMirror(ctx context.Context, in *ReportMirror
 // All implementations must embed UnimplementedWriterServiceServer
 // for forward compatibility.
 //
-// WriterService takes what trainers say of themselves, for OperatorService.Status to show.
-// Every origin node serves it. No promise rests on it, and nothing of it is stored on disk.
+// WriterService takes what trainers say of themselves, for OperatorService.Status to show. Every origin node serves it.
 type WriterServiceServer interface {
-	// ReportMirror says how far a writer's mirror is behind its trainer. Call it on any node every few seconds.
+	// ReportMirror says how far a writer's mirror is behind its trainer. Call it on the leader of group 0 every two seconds.
 	ReportMirror(context.Context, *ReportMirrorRequest) (*ReportMirrorResponse, error)
 	mustEmbedUnimplementedWriterServiceServer()
 }

@@ -5,6 +5,7 @@ package origin
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,8 @@ const (
 	// slowestTrainingPoll is also how soon a change of a ttl is noticed.
 	slowestTrainingPoll = time.Second
 	trainingPollTimeout = time.Second
+	// fullFor is how long the origin counts as full after it has refused a trainer's new ids.
+	fullFor = time.Minute
 )
 
 // expirer deletes the rows that have outlived their table's ttl, in the groups that this node leads.
@@ -30,6 +33,10 @@ type expirer struct {
 	// trainedAt has, by the name of each table that has had a ttl, an *atomic.Int64: when
 	// this node last acknowledged a trainer's rows of it, on clock.Now, or zero.
 	trainedAt sync.Map
+	// fullUntil is on clock.Now.
+	fullUntil atomic.Int64
+	// missing has each table's missing mirrors, as of this node's last roll call.
+	missing atomic.Pointer[map[row.Table][]string]
 	// agreed is the outcome of the last poll.
 	agreed atomic.Pointer[[]expiringTable]
 	// heard has each origin node's last answer, by its name.
@@ -50,11 +57,14 @@ type expiringTable struct {
 	// trainedAt is when any origin node last acknowledged a trainer's rows, on clock.Now, if wasTrained.
 	trainedAt  time.Duration
 	wasTrained bool
+	// awaitsMirror stops its clock. A full origin awaits none, since only expiry makes room in it.
+	awaitsMirror bool
 }
 
 func newExpirer(o *origin) *expirer {
 	e := &expirer{origin: o, progress: map[row.Table]map[int]sweepProgress{}, expired: map[row.Table]uint64{}}
 	e.agreed.Store(new([]expiringTable))
+	e.missing.Store(new(map[row.Table][]string))
 	e.heard.Store(new(map[string]*report.TrainingResponse))
 	return e
 }
@@ -78,7 +88,12 @@ func (e *expirer) noteTrained(table string) {
 
 // Training is the TrainingService.
 func (e *expirer) Training(context.Context, *report.TrainingRequest) (*report.TrainingResponse, error) {
-	response := &report.TrainingResponse{Tables: map[string]*report.TableTraining{}}
+	response := &report.TrainingResponse{Tables: map[string]*report.TableTraining{}, IsFull: int64(clock.Now()) < e.fullUntil.Load()}
+	for table := range *e.missing.Load() {
+		if len(e.missingMirrors(table)) > 0 {
+			response.LackAMirror = append(response.LackAMirror, uint64(table))
+		}
+	}
 	for _, table := range e.origin.watcher.Current().Tables {
 		policy := table.ExpiryPolicy()
 		if policy.TTL == 0 {
@@ -110,6 +125,9 @@ func (e *expirer) run(ctx context.Context, others *siblings) {
 			if len(tables) > 0 && sweptInTerm[number] != term {
 				sweptInTerm[number] = term
 				sweeps.Go(func() { newGroupSweep(e, int(number), term).run(ctx) })
+				if number == 0 {
+					sweeps.Go(func() { e.callRolls(ctx, term) })
+				}
 			}
 		}
 	}
@@ -136,10 +154,14 @@ func (e *expirer) tablesConcerned() (tables []config.Table) {
 func (e *expirer) poll(ctx context.Context, others *siblings, tables []config.Table) (agreed []expiringTable) {
 	asked := clock.Now()
 	answers := e.askAll(ctx, others)
+	isFull := slices.ContainsFunc(answers, (*report.TrainingResponse).GetIsFull)
 	for _, table := range tables {
 		found := expiringTable{name: table.Name, id: table.ID(), policy: table.ExpiryPolicy()}
 		votes := 0
 		for _, answer := range answers {
+			if !isFull && slices.Contains(answer.GetLackAMirror(), uint64(found.id)) {
+				found.awaitsMirror = true
+			}
 			theirs := answer.GetTables()[table.Name]
 			policy := expiry.Policy{TTL: time.Duration(theirs.GetTtlNanoseconds()), MaxShare: theirs.GetMaxShare()}
 			if answer != nil && policy == found.policy {

@@ -24,16 +24,21 @@ func (m *merger) expiryStatus(views []*report.Table) *freshetv1.ExpiryStatus {
 	status := &freshetv1.ExpiryStatus{}
 	var trained float64
 	var heldAmong uint64
+	var missing []string
 	for _, view := range views {
 		trained = max(trained, view.Expiry.GetTrainedSeconds())
 		status.DueRows += view.Expiry.GetDueRows()
 		status.HeldRows += view.Expiry.GetHeldRows()
 		heldAmong += view.Expiry.GetHeldAmongRows()
+		missing = append(missing, view.Expiry.GetMissingMirrors()...)
 	}
 	status.Ttl = durationpb.New(time.Duration(views[0].Expiry.TtlSeconds * float64(time.Second)))
 	status.Trained = durationpb.New(time.Duration(trained) * time.Second)
-	if status.HeldRows > 0 {
-		name := views[0].Name
+	name := views[0].Name
+	if len(missing) > 0 {
+		m.warn(expiryHeld, name, "the clock of its ttl is stopped unless the origin is full, since %d of its mirrors went silent beside others, such as %q. "+
+			"Restart them, or run `freshet expire %s --accept-data-loss` if they will not return", len(missing), missing[0], name)
+	} else if status.HeldRows > 0 {
 		m.warn(expiryHeld, name, "%s rows have outlived the ttl at once. That is %.0f%% of their groups' rows, over max_expiry_share, so they are kept. "+
 			"Check that all trainers run, and then raise the ttl, or run `freshet expire %s --accept-data-loss`",
 			humanize.Comma(int64(status.HeldRows)), 100*float64(status.HeldRows)/float64(heldAmong), name)
@@ -62,11 +67,13 @@ func longAge(age *durationpb.Duration) string {
 var (
 	expiredRowsMetric = metric("table_expired_rows_total", "Rows that this node, as a leader, has found past the table's ttl and sent for deletion.", "table")
 	heldRowsMetric    = metric("table_expiry_held_rows", "Rows past the ttl that await `freshet expire`, in the groups that this node leads.", "table")
+	missingMetric     = metric("table_expiry_missing_mirrors", "Silent mirrors that stop the clock of the table's ttl, if this node leads group 0.", "table")
 )
 
 func collectExpiry(out chan<- prometheus.Metric, view *report.Table) {
 	out <- prometheus.MustNewConstMetric(heldRowsMetric, prometheus.GaugeValue, float64(view.Expiry.GetHeldRows()), view.Name)
 	if view.Expiry != nil {
+		out <- prometheus.MustNewConstMetric(missingMetric, prometheus.GaugeValue, float64(len(view.Expiry.MissingMirrors)), view.Name)
 		out <- prometheus.MustNewConstMetric(expiredRowsMetric, prometheus.CounterValue, float64(view.Expiry.ExpiredRows), view.Name)
 	}
 }

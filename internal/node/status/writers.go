@@ -51,6 +51,27 @@ type writerRecord struct {
 type mirrorReport struct {
 	behind time.Duration
 	closed bool
+	tables []string
+}
+
+// MirrorReport is the last that a writer's mirror has sent to this node.
+type MirrorReport struct {
+	Epoch  uint64
+	At     time.Duration
+	Tables []string
+}
+
+// MirrorReports returns them by writer.
+func (w *Writers) MirrorReports() map[string]MirrorReport {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	reports := map[string]MirrorReport{}
+	for name, element := range w.byName {
+		if record := element.Value.(*writerRecord); record.report != nil {
+			reports[name] = MirrorReport{record.epoch, record.reportedAt, record.report.tables}
+		}
+	}
+	return reports
 }
 
 // NotePublish records that rows under a stamp have been acknowledged.
@@ -78,7 +99,7 @@ func (w *Writers) noteReport(now time.Duration, request *freshetv1.ReportMirrorR
 	defer w.mu.Unlock()
 	record := w.hear(now, request.Writer, request.Epoch)
 	if record != nil {
-		record.report = &mirrorReport{behind: max(request.Behind.AsDuration(), 0), closed: request.Closed}
+		record.report = &mirrorReport{behind: max(request.Behind.AsDuration(), 0), closed: request.Closed, tables: request.Tables}
 		record.reportedAt = now
 	}
 }

@@ -41,6 +41,7 @@ type Clock struct {
 	Markers []Marker
 	// Allowed is the version up to which rows may be deleted. It is never above the cutoff.
 	Allowed row.Version
+	Roster  Roster `json:",omitzero"`
 }
 
 // Tick is a leader's change to a Clock.

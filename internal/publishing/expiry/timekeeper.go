@@ -37,6 +37,9 @@ func (k *Timekeeper) NotePublish(at, ttl time.Duration) {
 	k.lastPublish, k.heard = at, true
 }
 
+// Pause says that the time since the last publish is not training, however soon the next one comes.
+func (k *Timekeeper) Pause() { k.heard = false }
+
 // Next returns the tick to propose, if one is due. The clock must have been read before now.
 func (k *Timekeeper) Next(now time.Duration, clock Clock, ttl time.Duration) (_ Tick, due bool) {
 	if clock.Ticks != k.seenTicks {

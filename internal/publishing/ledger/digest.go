@@ -105,7 +105,7 @@ func (l *Ledger) clocksDigest() uint64 {
 		if len(clock.Markers) == 0 {
 			clock.Markers = nil // as after a load
 		}
-		text, _ := json.Marshal(clock) // it has only numbers
+		text, _ := json.Marshal(clock) // it has only numbers and names
 		total += xxh3.HashSeed(text, uint64(table))
 	}
 	return total

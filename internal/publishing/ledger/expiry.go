@@ -18,9 +18,10 @@ import (
 )
 
 type clockChange struct {
-	Table row.Table
-	Tick  *expiry.Tick `json:",omitempty"`
-	Allow row.Version  `json:",omitempty"`
+	Table  row.Table
+	Tick   *expiry.Tick   `json:",omitempty"`
+	Allow  row.Version    `json:",omitempty"`
+	Roster *expiry.Roster `json:",omitempty"`
 }
 
 // expiryClocks has the clock of each table that has a ttl. It is read off the lane.
@@ -72,6 +73,11 @@ func AllowExpiryEntry(table row.Table, upTo row.Version) []byte {
 	return jsonEntry(entry.KindExpiryClock, clockChange{Table: table, Allow: upTo})
 }
 
+// RosterEntry returns the entry that gives a table's clock the next revision of its roster.
+func RosterEntry(table row.Table, roster expiry.Roster) []byte {
+	return jsonEntry(entry.KindExpiryClock, clockChange{Table: table, Roster: &roster})
+}
+
 func (l *Ledger) applyClockChange(body []byte) error {
 	var change clockChange
 	if json.Unmarshal(body, &change) != nil {
@@ -80,6 +86,9 @@ func (l *Ledger) applyClockChange(body []byte) error {
 	clock := l.ExpiryClock(change.Table)
 	if change.Tick != nil {
 		clock = clock.Advance(*change.Tick, l.version)
+	}
+	if change.Roster != nil {
+		clock = clock.Enrol(*change.Roster)
 	}
 	l.clocks.set(change.Table, clock.Allow(change.Allow))
 	return nil

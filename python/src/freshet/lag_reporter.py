@@ -1,8 +1,8 @@
-"""Tells the origin how far a publisher's mirrors are behind, for `freshet status` to show."""
+"""Tells the origin how far a publisher's mirrors are behind, for `freshet status` to show, and which tables they train."""
 
 import contextlib
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 import grpc
 
@@ -25,32 +25,37 @@ class LagReporter:
         self._leaders = leaders
         self._stamp = stamp
         self._changed = Condition()  # guards what follows
-        self._mirrors: list[Callable[[], float]] = []
+        self._mirrors: dict[Callable[[], float], Collection[str]] = {}  # with their tables
         self._thread: threading.Thread | None = None
         self._all_published = True  # by the mirrors that have left since the thread started
+        self._all_finished = True  # Those have left on purpose.
 
-    def add(self, behind: Callable[[], float]) -> None:
+    def add(self, behind: Callable[[], float], tables: Collection[str]) -> None:
         """Starts to report for a mirror. Of several, the one that is furthest behind counts."""
         with self._changed:
-            self._mirrors.append(behind)
+            self._mirrors[behind] = tables
             if self._thread is None:
-                self._all_published = True
+                self._all_published = self._all_finished = True
                 self._thread = threading.Thread(target=self._run, name="freshet-lag", daemon=True)
                 self._thread.start()
 
-    def remove(self, behind: Callable[[], float], *, all_published: bool) -> None:
-        """After the last mirror, the writer shows as closed if all was published, and otherwise as silent."""
+    def remove(self, behind: Callable[[], float], *, all_published: bool, finished: bool) -> None:
+        """After the last mirror, the writer shows as closed if all was published, and otherwise as silent.
+
+        Unless it has finished, the origin expects it back, and keeps its rows from expiring.
+        """
         with self._changed:
             if behind not in self._mirrors:
                 return
-            self._mirrors.remove(behind)
+            del self._mirrors[behind]
             self._all_published &= all_published
+            self._all_finished &= finished
             thread = self._thread
             if self._mirrors or thread is None:
                 return
             self._thread = None
             self._changed.notify_all()
-        if all_published:  # The publisher may be closed next, which would lose the last report.
+        if finished:  # The publisher may be closed next, which would lose the last report.
             thread.join(_CLOSING_WAIT)
 
     def _run(self) -> None:
@@ -61,14 +66,18 @@ class LagReporter:
             self._report(max((behind() for behind in list(self._mirrors)), default=0), closed=False)
             with self._changed:
                 self._changed.wait_for(is_dismissed, _REPORT_EVERY)
-        if self._all_published and not self._mirrors:
-            self._report(0, closed=True)
+        if self._all_finished and not self._mirrors:
+            self._report(0, closed=self._all_published)
 
     def _report(self, behind: float, *, closed: bool) -> None:
         node = self._leaders.leader(0)
         if node is None:
             return
         request = ReportMirrorRequest(writer=self._stamp.writer, epoch=self._stamp.epoch, closed=closed)
+        with self._changed:
+            request.tables.extend({table for tables in self._mirrors.values() for table in tables})
+            if not self._mirrors and not self._all_finished:  # A report with no tables would say that it has finished.
+                return
         request.behind.FromMilliseconds(round(1000 * behind))
         with contextlib.suppress(grpc.RpcError, grpc.FutureCancelledError, ValueError):  # A node may be closed.
             node.report_mirror(request, _TIMEOUT).result()

@@ -186,6 +186,8 @@ class Mirror:
         self._tables = {table.name: table for table in share.tables}  # Any rank may mark any of them.
         self._publisher = publisher
         self._is_sharded = share.ranks > 1
+        #: The tables whose ttls should wait for it if it dies. Ranks stop together, so the first stands for all.
+        self._trained = [table.name for table in share.tables if not table.dense and share.rank == 0]
         self._proofs = Proofs(
             publisher._origin, [each.lineage for each in embeddings] + [each.lineage for each in towers]
         )
@@ -198,6 +200,7 @@ class Mirror:
         self._open_blocks = 0  # how many `with mirror.step()` blocks the trainer is in
         self._cut_short = False  # A block has raised since the last safe moment.
         self._complete = False  # It was closed with all rows published.
+        self._finished = False  # It was closed on purpose, though rows may have expired or found no room.
 
     @property
     def published(self) -> int:
@@ -312,6 +315,9 @@ class Mirror:
             )
         try:
             self._complete = self._flush(timeout, sys.exception() or why_the_program_ends())
+        except (_OtherRowsError, CapacityError):
+            self._finished = True
+            raise
         finally:
             self._stop(_LINGER if timeout is None else min(timeout, _LINGER))
         if not self._complete:
@@ -374,7 +380,7 @@ class Mirror:
             self._assemble()
             self._join_runs()
             sender.thread.start()
-            self._lag_reporter.add(sender.behind)
+            self._lag_reporter.add(sender.behind, self._trained)
             copied = self._copy_everything(self._until_stalled())
             sender.note_all_marked()
             compared = sender.ask_for_round()
@@ -429,7 +435,8 @@ class Mirror:
             self._device.free_spare_memory()
         finally:
             self._sender.stop(linger)
-            self._lag_reporter.remove(self._sender.behind, all_published=self._complete)
+            finished = self._complete or self._finished
+            self._lag_reporter.remove(self._sender.behind, all_published=self._complete, finished=finished)
 
     def _check(self) -> None:
         self._owner.check("mirror")
@@ -448,6 +455,7 @@ class Mirror:
                     self._complete = self._flush(None, request_to_stop)
                     break
                 except (_OtherRowsError, CapacityError):
+                    self._finished = True
                     raise
                 except BaseException as error:
                     stops += not isinstance(error, RuntimeError)

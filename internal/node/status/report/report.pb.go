@@ -1078,9 +1078,11 @@ type Expiry struct {
 	HeldRows      uint64 `protobuf:"varint,4,opt,name=held_rows,json=heldRows,proto3" json:"held_rows,omitempty"`
 	HeldAmongRows uint64 `protobuf:"varint,5,opt,name=held_among_rows,json=heldAmongRows,proto3" json:"held_among_rows,omitempty"`
 	// Since the node's start.
-	ExpiredRows   uint64 `protobuf:"varint,6,opt,name=expired_rows,json=expiredRows,proto3" json:"expired_rows,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpiredRows uint64 `protobuf:"varint,6,opt,name=expired_rows,json=expiredRows,proto3" json:"expired_rows,omitempty"`
+	// The writers of the mirrors that are missing, if the node leads group 0.
+	MissingMirrors []string `protobuf:"bytes,7,rep,name=missing_mirrors,json=missingMirrors,proto3" json:"missing_mirrors,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Expiry) Reset() {
@@ -1155,6 +1157,13 @@ func (x *Expiry) GetExpiredRows() uint64 {
 	return 0
 }
 
+func (x *Expiry) GetMissingMirrors() []string {
+	if x != nil {
+		return x.MissingMirrors
+	}
+	return nil
+}
+
 type TrainingRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1194,7 +1203,11 @@ func (*TrainingRequest) Descriptor() ([]byte, []int) {
 type TrainingResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The tables that have a ttl in the node's file, by name.
-	Tables        map[string]*TableTraining `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Tables map[string]*TableTraining `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The ids of the tables of which a mirror is missing, if the node leads group 0.
+	LackAMirror []uint64 `protobuf:"varint,2,rep,packed,name=lack_a_mirror,json=lackAMirror,proto3" json:"lack_a_mirror,omitempty"`
+	// The node has lately refused new ids of some table, for want of room.
+	IsFull        bool `protobuf:"varint,3,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1234,6 +1247,20 @@ func (x *TrainingResponse) GetTables() map[string]*TableTraining {
 		return x.Tables
 	}
 	return nil
+}
+
+func (x *TrainingResponse) GetLackAMirror() []uint64 {
+	if x != nil {
+		return x.LackAMirror
+	}
+	return nil
+}
+
+func (x *TrainingResponse) GetIsFull() bool {
+	if x != nil {
+		return x.IsFull
+	}
+	return false
 }
 
 type TableTraining struct {
@@ -2965,7 +2992,7 @@ const file_report_proto_rawDesc = "" +
 	"\bmax_step\x18\x03 \x01(\x01R\amaxStep\x127\n" +
 	"\brounding\x18\x04 \x01(\v2\x1b.freshet.report.v1.RoundingR\brounding\x121\n" +
 	"\x06guards\x18F \x01(\v2\x19.freshet.report.v1.GuardsR\x06guards\x121\n" +
-	"\x06expiry\x18G \x01(\v2\x19.freshet.report.v1.ExpiryR\x06expiry\"\xd5\x01\n" +
+	"\x06expiry\x18G \x01(\v2\x19.freshet.report.v1.ExpiryR\x06expiry\"\xfe\x01\n" +
 	"\x06Expiry\x12\x1f\n" +
 	"\vttl_seconds\x18\x01 \x01(\x01R\n" +
 	"ttlSeconds\x12'\n" +
@@ -2973,10 +3000,13 @@ const file_report_proto_rawDesc = "" +
 	"\bdue_rows\x18\x03 \x01(\x04R\adueRows\x12\x1b\n" +
 	"\theld_rows\x18\x04 \x01(\x04R\bheldRows\x12&\n" +
 	"\x0fheld_among_rows\x18\x05 \x01(\x04R\rheldAmongRows\x12!\n" +
-	"\fexpired_rows\x18\x06 \x01(\x04R\vexpiredRows\"\x11\n" +
-	"\x0fTrainingRequest\"\xb8\x01\n" +
+	"\fexpired_rows\x18\x06 \x01(\x04R\vexpiredRows\x12'\n" +
+	"\x0fmissing_mirrors\x18\a \x03(\tR\x0emissingMirrors\"\x11\n" +
+	"\x0fTrainingRequest\"\xf5\x01\n" +
 	"\x10TrainingResponse\x12G\n" +
-	"\x06tables\x18\x01 \x03(\v2/.freshet.report.v1.TrainingResponse.TablesEntryR\x06tables\x1a[\n" +
+	"\x06tables\x18\x01 \x03(\v2/.freshet.report.v1.TrainingResponse.TablesEntryR\x06tables\x12\"\n" +
+	"\rlack_a_mirror\x18\x02 \x03(\x04R\vlackAMirror\x12\x17\n" +
+	"\ais_full\x18\x03 \x01(\bR\x06isFull\x1a[\n" +
 	"\vTablesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
 	"\x05value\x18\x02 \x01(\v2 .freshet.report.v1.TableTrainingR\x05value:\x028\x01\"\x9a\x01\n" +

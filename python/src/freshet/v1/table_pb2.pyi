@@ -143,20 +143,24 @@ class DropResponse(_message.Message):
     def __init__(self, version: _Optional[int] = ...) -> None: ...
 
 class ExpireRequest(_message.Message):
-    __slots__ = ("table", "group", "dry_run")
+    __slots__ = ("table", "group", "dry_run", "missing_mirrors")
     TABLE_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
     DRY_RUN_FIELD_NUMBER: _ClassVar[int]
+    MISSING_MIRRORS_FIELD_NUMBER: _ClassVar[int]
     table: str
     group: int
     dry_run: bool
-    def __init__(self, table: _Optional[str] = ..., group: _Optional[int] = ..., dry_run: bool = ...) -> None: ...
+    missing_mirrors: bool
+    def __init__(self, table: _Optional[str] = ..., group: _Optional[int] = ..., dry_run: bool = ..., missing_mirrors: bool = ...) -> None: ...
 
 class ExpireResponse(_message.Message):
-    __slots__ = ("rows",)
+    __slots__ = ("rows", "missing_mirrors")
     ROWS_FIELD_NUMBER: _ClassVar[int]
+    MISSING_MIRRORS_FIELD_NUMBER: _ClassVar[int]
     rows: int
-    def __init__(self, rows: _Optional[int] = ...) -> None: ...
+    missing_mirrors: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, rows: _Optional[int] = ..., missing_mirrors: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class RescueRequest(_message.Message):
     __slots__ = ("table", "group", "ids", "versions", "values", "deletes", "salvage_id", "guessed", "terms", "highest", "restamped", "doubtful", "take_unproven", "delete_unknown", "dry_run", "frontier", "other_cluster", "checksum")

@@ -15,7 +15,7 @@ _sym_db = _symbol_database.Default()
 from google.protobuf import duration_pb2 as google_dot_protobuf_dot_duration__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18\x66reshet/v1/writers.proto\x12\nfreshet.v1\x1a\x1egoogle/protobuf/duration.proto\"o\n\x13ReportMirrorRequest\x12\x0e\n\x06writer\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12)\n\x06\x62\x65hind\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x0e\n\x06\x63losed\x18\x04 \x01(\x08\"\x16\n\x14ReportMirrorResponse\"\x87\x01\n\x0cWriterStatus\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x30\n\rpublished_ago\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration\x12(\n\x06mirror\x18\x04 \x01(\x0b\x32\x18.freshet.v1.MirrorStatus\"\x92\x01\n\x0cMirrorStatus\x12&\n\x05state\x18\x01 \x01(\x0e\x32\x17.freshet.v1.MirrorState\x12)\n\x06\x62\x65hind\x18\x02 \x01(\x0b\x32\x19.google.protobuf.Duration\x12/\n\x0creported_ago\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration*w\n\x0bMirrorState\x12\x1c\n\x18MIRROR_STATE_UNSPECIFIED\x10\x00\x12\x18\n\x14MIRROR_STATE_RUNNING\x10\x01\x12\x17\n\x13MIRROR_STATE_SILENT\x10\x02\x12\x17\n\x13MIRROR_STATE_CLOSED\x10\x03\x32\x62\n\rWriterService\x12Q\n\x0cReportMirror\x12\x1f.freshet.v1.ReportMirrorRequest\x1a .freshet.v1.ReportMirrorResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18\x66reshet/v1/writers.proto\x12\nfreshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\x7f\n\x13ReportMirrorRequest\x12\x0e\n\x06writer\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12)\n\x06\x62\x65hind\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x0e\n\x06\x63losed\x18\x04 \x01(\x08\x12\x0e\n\x06tables\x18\x05 \x03(\t\"\x16\n\x14ReportMirrorResponse\"\x87\x01\n\x0cWriterStatus\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x30\n\rpublished_ago\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration\x12(\n\x06mirror\x18\x04 \x01(\x0b\x32\x18.freshet.v1.MirrorStatus\"\x92\x01\n\x0cMirrorStatus\x12&\n\x05state\x18\x01 \x01(\x0e\x32\x17.freshet.v1.MirrorState\x12)\n\x06\x62\x65hind\x18\x02 \x01(\x0b\x32\x19.google.protobuf.Duration\x12/\n\x0creported_ago\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration*w\n\x0bMirrorState\x12\x1c\n\x18MIRROR_STATE_UNSPECIFIED\x10\x00\x12\x18\n\x14MIRROR_STATE_RUNNING\x10\x01\x12\x17\n\x13MIRROR_STATE_SILENT\x10\x02\x12\x17\n\x13MIRROR_STATE_CLOSED\x10\x03\x32\x62\n\rWriterService\x12Q\n\x0cReportMirror\x12\x1f.freshet.v1.ReportMirrorRequest\x1a .freshet.v1.ReportMirrorResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -23,16 +23,16 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'freshet.v1.writers_pb2', _g
 if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1'
-  _globals['_MIRRORSTATE']._serialized_start=496
-  _globals['_MIRRORSTATE']._serialized_end=615
+  _globals['_MIRRORSTATE']._serialized_start=512
+  _globals['_MIRRORSTATE']._serialized_end=631
   _globals['_REPORTMIRRORREQUEST']._serialized_start=72
-  _globals['_REPORTMIRRORREQUEST']._serialized_end=183
-  _globals['_REPORTMIRRORRESPONSE']._serialized_start=185
-  _globals['_REPORTMIRRORRESPONSE']._serialized_end=207
-  _globals['_WRITERSTATUS']._serialized_start=210
-  _globals['_WRITERSTATUS']._serialized_end=345
-  _globals['_MIRRORSTATUS']._serialized_start=348
-  _globals['_MIRRORSTATUS']._serialized_end=494
-  _globals['_WRITERSERVICE']._serialized_start=617
-  _globals['_WRITERSERVICE']._serialized_end=715
+  _globals['_REPORTMIRRORREQUEST']._serialized_end=199
+  _globals['_REPORTMIRRORRESPONSE']._serialized_start=201
+  _globals['_REPORTMIRRORRESPONSE']._serialized_end=223
+  _globals['_WRITERSTATUS']._serialized_start=226
+  _globals['_WRITERSTATUS']._serialized_end=361
+  _globals['_MIRRORSTATUS']._serialized_start=364
+  _globals['_MIRRORSTATUS']._serialized_end=510
+  _globals['_WRITERSERVICE']._serialized_start=633
+  _globals['_WRITERSERVICE']._serialized_end=731
 # @@protoc_insertion_point(module_scope)

@@ -1,8 +1,9 @@
 from google.protobuf import duration_pb2 as _duration_pb2
+from google.protobuf.internal import containers as _containers
 from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
-from typing import ClassVar as _ClassVar, Mapping as _Mapping, Optional as _Optional, Union as _Union
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
@@ -18,16 +19,18 @@ MIRROR_STATE_SILENT: MirrorState
 MIRROR_STATE_CLOSED: MirrorState
 
 class ReportMirrorRequest(_message.Message):
-    __slots__ = ("writer", "epoch", "behind", "closed")
+    __slots__ = ("writer", "epoch", "behind", "closed", "tables")
     WRITER_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     BEHIND_FIELD_NUMBER: _ClassVar[int]
     CLOSED_FIELD_NUMBER: _ClassVar[int]
+    TABLES_FIELD_NUMBER: _ClassVar[int]
     writer: str
     epoch: int
     behind: _duration_pb2.Duration
     closed: bool
-    def __init__(self, writer: _Optional[str] = ..., epoch: _Optional[int] = ..., behind: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., closed: bool = ...) -> None: ...
+    tables: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, writer: _Optional[str] = ..., epoch: _Optional[int] = ..., behind: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., closed: bool = ..., tables: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class ReportMirrorResponse(_message.Message):
     __slots__ = ()

@@ -1,0 +1,50 @@
+package e2e
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+)
+
+func TestADeadMirrorIsMissedAfterARestartAndAFullOriginDoesNotWaitForIt(t *testing.T) {
+	c := start(t, withUserLimits("ttl: 4s, max_expiry_share: 1"))
+	var nodes []freshetv1.WriterServiceClient
+	for _, origin := range c.Origins {
+		nodes = append(nodes, freshetv1.NewWriterServiceClient(c.dial(origin.Address)))
+	}
+	var isDead atomic.Bool
+	defer c.inBackground(func() error {
+		for _, node := range nodes {
+			for _, writer := range []string{"survivor", "victim"} {
+				if writer == "survivor" || !isDead.Load() {
+					node.ReportMirror(c.ctx, &freshetv1.ReportMirrorRequest{Writer: writer, Epoch: 1, Tables: []string{"users"}}) // a node may be down
+				}
+			}
+		}
+		return nil
+	})()
+	publisher := c.publisher("trainer")
+	stopTraining := c.inBackground(func() error {
+		_, err := publisher.Publish(c.ctx, usersOfNorm(0, 1, 1))
+		return err
+	})
+	c.awaitExpiry(func(e *freshetv1.ExpiryStatus) bool { return e.GetTrained().GetSeconds() >= 1 })
+	stopTraining()
+	isDead.Store(true)
+	const warning = `users: the clock of its ttl is stopped .* 1 of its mirrors .*"victim"`
+	c.awaitStatus(warning)
+	for _, origin := range c.Origins {
+		c.must(errors.Join(origin.Stop(), origin.Start()))
+	}
+	c.awaitStatus(warning)
+
+	c.fill(publisher)
+	next := uint64(10_000)
+	c.await(func() error {
+		next += 10
+		_, err := publisher.Publish(c.ctx, usersOfNorm(next, next+10, 1))
+		return err
+	})
+}

@@ -1,0 +1,133 @@
+package expiry
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// job is some mirrors of a table, and the leader of group 0 that hears them.
+type job struct {
+	*testing.T
+	now     time.Duration
+	clock   Clock
+	call    *RollCall
+	reports map[string]Report
+	// running has the epoch of each mirror that reports.
+	running map[string]uint64
+	missing []string
+}
+
+func newJob(t *testing.T, writers ...string) *job {
+	j := &job{T: t, clock: Clock{TTL: time.Hour}, running: map[string]uint64{}}
+	j.changeLeader()
+	for _, writer := range writers {
+		j.running[writer] = 1
+		j.run(3 * time.Second)
+	}
+	return j
+}
+
+func (j *job) changeLeader() { j.call, j.reports = NewRollCall(j.now), map[string]Report{} }
+
+func (j *job) run(duration time.Duration) {
+	for end := j.now + duration; j.now < end; {
+		j.now += time.Second
+		for writer, epoch := range j.running {
+			j.reports[writer] = Report{Epoch: epoch, At: j.now, Trains: true}
+		}
+		var next Roster
+		j.missing, next = j.call.Take(j.now, j.clock, j.reports)
+		j.clock = j.clock.Enrol(next)
+	}
+}
+
+// expect lets the job run, and checks who is missing, and that the roster has come to rest with so many mirrors.
+func (j *job) expect(listed int, missing ...string) {
+	j.Helper()
+	j.run(time.Minute)
+	revision := j.clock.Roster.Revision
+	j.run(time.Minute)
+	if roster := j.clock.Roster; !slices.Equal(j.missing, missing) || len(roster.Mirrors) != listed || roster.Revision != revision {
+		j.Fatalf("%q are missing, want %q of %d. After revision %d the roster is %+v", j.missing, missing, listed, revision, roster)
+	}
+}
+
+func TestADeadMirrorIsMissingUntilItReturns(t *testing.T) {
+	for _, dead := range []string{"first", "second"} {
+		j := newJob(t, "first", "second")
+		j.expect(2)
+		delete(j.running, dead)
+		j.expect(2, dead)
+		j.changeLeader()
+		j.expect(2, dead)
+		j.running["newcomer"] = 1
+		j.expect(3, dead)
+		j.running[dead] = 2
+		j.expect(3)
+	}
+}
+
+func TestAMirrorThatWasClosedIsNotMissing(t *testing.T) {
+	j := newJob(t, "a", "b")
+	delete(j.running, "b")
+	j.reports["b"] = Report{Epoch: 1, At: j.now}
+	j.expect(1)
+}
+
+func TestAJobThatIsKilledAndRestartedSmallerOrRenamedMissesNobody(t *testing.T) {
+	for _, next := range []map[string]uint64{{"a": 2}, {"x": 1, "y": 1}} {
+		j := newJob(t, "a", "b", "c")
+		j.running = next
+		j.expect(len(next))
+	}
+}
+
+func TestAMirrorThatDiesWhileAllAreCutOffIsMissingAfterwards(t *testing.T) {
+	j := newJob(t, "a", "b")
+	clear(j.running)
+	j.expect(2)
+	j.running["a"] = 1
+	j.expect(2, "b")
+}
+
+func TestANewLeaderThatHearsANewcomerFirstForgetsNobody(t *testing.T) {
+	j := newJob(t, "a", "dead")
+	j.running = map[string]uint64{"a": 1, "newcomer": 1}
+	j.expect(3, "dead")
+	j.changeLeader()
+	delete(j.running, "a")
+	j.run(5 * time.Second)
+	j.running["a"] = 1
+	j.expect(3, "dead")
+}
+
+func TestAFencedMirrorDoesNotStandForItsDeadSuccessor(t *testing.T) {
+	j := newJob(t, "a", "b")
+	j.running["b"] = 2
+	j.expect(2)
+	j.changeLeader()
+	j.running["b"] = 1
+	j.expect(2, "b")
+}
+
+func TestAMirrorThatIsGivenUpStaysOutUntilItReports(t *testing.T) {
+	j := newJob(t, "a", "b")
+	delete(j.running, "b")
+	j.expect(2, "b")
+	late := Roster{j.clock.Roster.Revision + 1, j.clock.Roster.Mirrors}
+	j.clock = j.clock.Enrol(j.clock.Roster.Without(j.missing)).Enrol(late)
+	j.expect(1)
+	j.running["b"] = 1
+	j.expect(2)
+}
+
+func TestTheWaitForAMirrorIsNotTraining(t *testing.T) {
+	var keeper Timekeeper
+	keeper.NotePublish(0, time.Hour)
+	keeper.Pause()
+	keeper.NotePublish(5*time.Minute, time.Hour)
+	if tick, due := keeper.Next(5*time.Minute, Clock{TTL: time.Hour}, time.Hour); due {
+		t.Errorf("the clock got %+v", tick)
+	}
+}
