@@ -1,6 +1,6 @@
 # 1250: A restarted mirror brings expired rows back, and a dead rank's rows expire
 
-**Both are open.** A fix of the first lost rows, and no rule can fix the second. A model that tested the known issues listed both. [Bug 200](200-expiry-and-the-mirror.md) had left them.
+**Fixed for a mirror that dies beside others, and otherwise open.** A fix of the restart lost rows, and no rule can save a plain publisher's. A model that tested the known issues listed both. [Bug 200](200-expiry-and-the-mirror.md) had left them.
 
 ## The restart
 
@@ -36,4 +36,25 @@ The ranks of one sharded job are not affected: they stop together, and the clock
 `test_the_rows_of_a_dead_rank_do_not_expire` has both worlds in one table, and is expected to fail.
 
 **A second model tried to refute this,** and could not for writers that share a name. For the others the argument is weaker than it reads. A mirror's `close` could tell the origin that it has ended on purpose, which a kill never does, and the origin could hold expiry while a mirror has fallen silent without that, as it does for `max_expiry_share`.
-That needs no writer in each row. But jobs are often scaled down by a kill, so it would stop their expiry until an operator spoke, and plain publishers have no end to announce. It is a trade with a new command, and was not built. A warning in status alone would be possible, and would be no fix.
+That needs no writer in each row. But jobs are often scaled down by a kill, so it would stop their expiry until an operator spoke, and plain publishers have no end to announce. It is a trade, which the next section makes.
+
+## A roster of mirrors
+
+A mirror already reported to the leader of group 0 every two seconds. It now names its tables, and a last report with none says that it has ended on purpose. The leader keeps a [roster](../../internal/publishing/expiry/roster.go) in each table's logged clock, so it outlives restarts.
+A mirror is *missing* if it is silent while one that ran beside it goes on. Every group's clock then stops. The first rank stands for a sharded job.
+
+| option | verdict |
+|---|---|
+| Let the clock run, and hold the due rows, as for `max_expiry_share` | They would all be due when the mirror returned, and go before it had trained them. |
+| Keep the list in the leader's memory | The next leader would never hear of the dead one. |
+| Wait for any silent mirror | A job that is killed and restarted smaller, or under other names, would stop its expiry. |
+| Keep only the versions that the dead mirror may have written | Later ids would go on expiring, but the log needs a list of ranges, and a few deaths cover every version. |
+| Wait for a limited time | That is only a longer `ttl`. |
+| **Stop the clock while a mirror that ran beside it goes on** | Built. The others were only argued. |
+
+**What it costs.** A worker that is killed on purpose while the others go on sends just what a dead one does. So its table's ids expire only after `freshet expire`, which an alert asks for, or once the others have restarted, or while the origin is full. The same holds if a mirror's last report is lost, and if a worker is replaced under a new name. The Raft protocol is now 10.
+
+**What stays open.** A dead mirror's rows still expire in a full origin, which [must get out by its `ttl`](1288-full-origin-stops-the-ttl.md). They do so too once all that ran beside it have restarted, since that is how a job shrinks. A trainer that hangs goes on reporting. The clock runs for up to 15 seconds after a death, and while group 0 has no leader.
+
+**Tests.** `test_only_the_rows_of_a_mirror_that_died_beside_another_are_kept` also has a closed mirror and a renamed job. It was seen to fail with a clock that does not stop. `TestADeadMirrorIsMissedAfterARestartAndAFullOriginDoesNotWaitForIt` was seen to fail with a full origin that waits.
+By hand, one of two trainer processes got SIGKILL under a `ttl` of 8 s. Hosts had all its 500 rows 16 s later, after each origin node had been killed, after a cold start, and 14 s after its return. By then the idle ids had expired.

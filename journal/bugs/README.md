@@ -551,7 +551,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1245: [Changes in place to a tensor in `fixed` were never served](1245-fixed-tensor-changes-not-served.md)
 - 1246: [A slow call scored with a tower that had passed the bound](1246-slow-call-ends-past-the-bound.md)
 - 1249: [A buffer that differs a little is served, and so is noise that lasts two passes](1249-small-or-lasting-changes.md) (the noise is open)
-- 1250: [A restarted mirror brings expired rows back, and a dead rank's rows expire](1250-expired-rows-and-restarts.md) (open)
+- 1250: [A restarted mirror brings expired rows back, and a dead rank's rows expire](1250-expired-rows-and-restarts.md) (fixed for a dead mirror, and otherwise open)
 - 1252: [A function named `train_step(optimizer, ...)` stopped the mirror](1252-training-function-taken-for-an-optimizer.md)
 - 1253: [A large vocabulary in the model stalls a `Ranker`](1253-vocabulary-stalls-the-ranker.md) (fixed in part)
 - 1254: [An idle `Ranker` grew without bound](1254-idle-ranker-grows.md)

@@ -63,7 +63,7 @@ def test_only_the_rows_of_a_mirror_that_died_beside_another_are_kept(cluster, re
     tables = ["died", "closed", "restarted", "yardstick"]
     with crashing() as stack:
         earlier = Worker(stack, cluster, "of-the-job-before", 1, ["restarted"])
-        eventually(lambda: earlier.train() or bool(re.search(r"restarted +6s +[1-9]", run(cluster, "status"))))
+        eventually(lambda: earlier.train() or bool(re.search(r"restarted +6\.0s +[1-9]", run(cluster, "status"))))
     with contextlib.ExitStack() as stack:
         survivor = Worker(stack, cluster, "survivor", 0, tables)
         with contextlib.ExitStack() as other:
