@@ -72,8 +72,8 @@ var (
 
 func collectExpiry(out chan<- prometheus.Metric, view *report.Table) {
 	out <- prometheus.MustNewConstMetric(heldRowsMetric, prometheus.GaugeValue, float64(view.Expiry.GetHeldRows()), view.Name)
+	out <- prometheus.MustNewConstMetric(missingMetric, prometheus.GaugeValue, float64(len(view.Expiry.GetMissingMirrors())), view.Name)
 	if view.Expiry != nil {
-		out <- prometheus.MustNewConstMetric(missingMetric, prometheus.GaugeValue, float64(len(view.Expiry.MissingMirrors)), view.Name)
 		out <- prometheus.MustNewConstMetric(expiredRowsMetric, prometheus.CounterValue, float64(view.Expiry.ExpiredRows), view.Name)
 	}
 }
