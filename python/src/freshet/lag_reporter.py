@@ -1,4 +1,4 @@
-"""Tells the origin how far a publisher's mirrors are behind, for `freshet status` to show, and which tables they train."""
+"""Tells the origin which tables a publisher's mirrors train, and how far they are behind."""
 
 import contextlib
 import threading
