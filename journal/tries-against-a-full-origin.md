@@ -22,9 +22,12 @@ A model that wrote none of it tested the fixes of bugs 1285, 1286, 1288 to 1291 
 **No false "full".** With the region's relays paused and every row being rewritten, no new id was refused at 100 MiB of rows under a limit of 300, nor at 500 under 800. At 150 under 300 they were, with or without the pause. There `c18d1f92`, as it reported its resident memory, was at 303 to 319 MiB.
 A data folder in tmpfs, under a limit of 300 MiB, stopped the publishes on both the old code and the new.
 
+**The audit,** with both fixes: `origin-chaos` and `full-disks` at seed 1955, and `elections` and `crash-loops` at 1956. All held, through 385 faults and 1.7 million acknowledged rows.
+
 ## The changed tests
 
 - **The audit's and the lab's damage skips `reserved-room`.** That is right, and keeps them as strict. Nothing reads the file, and the lab draws by bytes, so most of its damage would otherwise fall there.
+- **`TestAnOriginNodeWithAFullDiskExitsAndLosesNothing`** leaves that file out when it copies a folder to a disk of 2 MB. That is as strict: the node must still exit when that disk fills, and lose nothing.
 - **`layering` exempts `os_reserve*.go`.** Those are the real folder's files, like the others on that list.
 - **Five tests had not been seen to fail.** Each failed once its rule was taken out: the four that bug 1285 names, and `TestACrowdThatSlowsNoNodeDelaysNoElection`.
 - **Failover in 3 s** had been eased to 9 s for 20 s after any crowd. It is now eased only while the cores are full, and that is a known issue.
@@ -32,7 +35,7 @@ A data folder in tmpfs, under a limit of 300 MiB, stopped the publishes on both 
 
 ## A checker that is out of date
 
-Two random runs used a record checker that was written for `4783cbfe`. It reported over a thousand breaches in each. The one that was traced is a put-back, which that checker predates, so those runs prove nothing either way.
+Two random runs used a record checker that was written for `4783cbfe`. It reported over a thousand breaches in each, and its Python readers did not start, for a wrong path in the rig. The one that was traced is a put-back, which that checker predates, so those runs prove nothing either way.
 
 ## Leads
 
