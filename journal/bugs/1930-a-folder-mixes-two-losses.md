@@ -1,6 +1,6 @@
 # One `set-aside-N` folder could mix two losses, and its salvage put old rows back
 
-**Fixed.** A model that [tested the operator's tools](../tries-against-the-operators-tools.md#leads) saw such a folder once. Another made it on purpose, on the real programs.
+**Fixed, but for two narrow cases.** A model that [tested the operator's tools](../tries-against-the-operators-tools.md#leads) saw such a folder once. Another made it on purpose, on the real programs.
 
 **How it showed.** A relay restarted when `reopen` had reached only group 0. It set groups 1 and 2 aside again, since their first folder had been renamed, and nobody deleted the new one.
 After a second restore it put group 0 into that folder, and the other groups into `set-aside-2`. `salvage` refused the two together, and said to salvage them apart.
@@ -22,5 +22,6 @@ A copy remembers only its last override, so the first partition that passes a fo
 
 **What is left.** A folder that an earlier version has mixed stays so, and takes nothing more. Two losses of different groups can still share a folder if the origin's clocks were wrong by more than the time between them,
 or if the first loss's groups followed the second override with nothing to set aside, before the others had set anything aside.
+The expected failures `TestTwoLossesGetTwoFoldersThoughTheOriginsClocksWereWrong` and `TestTwoLossesGetTwoFoldersThoughTheFirstOverrideIsForgotten` show these two. Neither has been shown on the real programs.
 
 **Test.** `TestAFolderHoldsTheRowsOfOneLoss`. Four of its five cases fail without the rule, and one without the note. The fifth guards against the first option above. No test in CI restores a real cluster twice in this way.
