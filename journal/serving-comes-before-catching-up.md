@@ -29,7 +29,7 @@ The first four were rejected on paper, by the case given.
 
 **A wrong guess.** We expected the headroom to keep a pressed region well inside its target. It keeps it at its deadline, which is 97% of the target, because the scheduler spends the extra on newer rows.
 
-**What it costs.** Where the serving regions need nearly all of the egress to meet their target, one that has passed the bound gets only its floor, and may not return until the load falls. Before, all of them refused.
+**What it costs.** Where the serving regions need nearly all of the egress to meet their target, one that has passed the bound gets only its floor, and may not return until the load falls. Before, all of them refused in a narrow mesh. On direct links all could serve, so there it is [a new bug](bugs/1980-a-region-stays-out-under-a-full-egress.md).
 
 ## In the lab
 

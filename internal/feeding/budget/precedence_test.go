@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/budget"
 	"github.com/larkfeed/freshet/internal/feeding/mux"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // partsOf returns the part of a budget that each connection spends once things have settled.
@@ -126,5 +127,23 @@ func TestNodesThatFeedACatchUpLendWhatAnotherRegionsLayerNeeds(t *testing.T) {
 	}
 	if peak := s.peak("", 0) / egress; peak > 1 {
 		t.Errorf("a window had %.4f of the egress", peak)
+	}
+}
+
+// Each of four regions would need 0.26 of the egress for its target, and needs 0.22 for its bound. So equal parts let all of them serve.
+// See journal/bugs/1980-a-region-stays-out-under-a-full-egress.md.
+func TestARegionReturnsIfTheEgressHoldsTheBoundForAll(t *testing.T) {
+	if knownbug.StillFails(t, "the region that is behind had only 0.0") {
+		return
+	}
+	const egress = 10 * mbit
+	s := newSite(1, map[string]float64{"eu": egress, "asia": egress, "us": egress, "oz": egress}, egress)
+	for _, region := range []string{"asia", "us", "oz"} {
+		s.connect(0, region, 4).need = 0.26 * egress / 8
+	}
+	behind := s.connect(0, "eu", 4)
+	behind.catchingUp = true
+	if got := s.partsOf(egress, behind)[0]; got < 0.22 {
+		t.Errorf("the region that is behind had only %.2f of the egress", got)
 	}
 }
