@@ -325,6 +325,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against the short window, the credit and held answers](tries-against-the-short-window.md)
 - [Tries against precedence, the broker and full networks](tries-against-precedence-and-the-broker.md)
 - [Tries against the core, with slow nodes and shared rows](tries-against-the-core-with-slow-nodes.md)
+- [Tries against audits beside rounds, and the alarm of lost rows](tries-against-audits-beside-rounds.md)
 - [The region's simulations on many seeds](many-seeds.md)
 - [A stranger follows the manual, and upgrades a cluster](a-stranger-follows-the-manual.md)
 - [Tries against the operator's tools, and an upgrade from `4783cbfe`](tries-against-the-operators-tools.md)
