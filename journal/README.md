@@ -322,6 +322,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against the groups' shares, inquiries and callers' names](tries-against-shares-inquiries-and-names.md)
 - [Tries against the mirror's marks, casts and digests](tries-against-the-mirrors-marks-casts-and-digests.md)
 - [Tries against the heard draws, new names and the stricter audit](tries-against-draws-new-names-and-the-audit.md)
+- [Tries against sent buffers, kept rows and statistics](tries-against-sent-buffers-kept-rows-and-statistics.md)
 - [Tries against the short window, the credit and held answers](tries-against-the-short-window.md)
 - [Tries against precedence, the broker and full networks](tries-against-precedence-and-the-broker.md)
 - [Tries against the core, with slow nodes and shared rows](tries-against-the-core-with-slow-nodes.md)

@@ -24,3 +24,23 @@ So a trainer that calls `model.apply(init_weights)` after its load used to be st
 **What is left.** Weights that are copied in, as by `orthogonal_` or from `torch.randn`, are filled with a constant, or are drawn in compiled code. An optimizer may end its step with the very same copy. `4783cbfe` refused these if they were large and unlike the live weights.
 
 **Tests.** `test_a_model_that_was_reset_by_hand_is_refused` failed in all eight cases without the fix. `test_a_model_keeps_its_run_through_draws_of_some_rows_or_of_other_tensors` guards what worked before. `test_a_model_that_was_overwritten_by_hand_is_refused` is expected to fail.
+
+## A second attempt
+
+Two rules were built. Both ask whether autograd has recorded anything since a parameter got its name. Its sequence number tells that, with no hook.
+
+| before `attach`, a named parameter is | any change without autograd ends the name | only a change that leaves no likeness does |
+|---|---|---|
+| cast to bfloat16 and back | **refused** | accepted |
+| averaged with other weights, half and half | **refused** | accepted |
+| renormalised, clamped, or zeroed in half its rows | **refused** | accepted |
+| trained until it is unlike what was loaded | accepted | accepted |
+| overwritten, and then trained for a step | **accepted** | **accepted** |
+
+The first has no guess in it, but stops ordinary programs, and no list of exceptions could cover updates by hand. Nor could it replace the heard draws, since a reset that is followed by one step would pass.
+
+The second was kept. A load, and the end of a mirror, keep a few thousand [values](../../python/src/freshet/torch/samples.py) of each named parameter. If `attach` finds them constant, or correlated by under 0.25 with those, the name does not count. Likeness never gives a right, and long training is never judged, so neither 1241 nor 1255 comes back.
+
+**Cost.** Up to 16 KiB for each named parameter, and a small copy from its device at each load. Weights that are solved for by hand before `attach`, and come out unrelated to their checkpoint, now need `other_run="replace"`. So do rows that are put in another order.
+
+**Tests.** `test_a_model_that_was_overwritten_by_hand_is_refused` now has ten cases, which all failed without this. `test_a_change_before_attach_is_not_taken_for_an_overwrite` has the table's first four rows. `test_a_model_that_was_overwritten_and_then_trained_is_refused` is expected to fail.

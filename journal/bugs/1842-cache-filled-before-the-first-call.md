@@ -10,4 +10,4 @@
 
 **Left.** Python numbers that were computed with `ranker.model`, and what an earlier `Ranker` has cached in a call that was not traced.
 
-**Test.** Both cases of `test_a_cache_that_was_filled_before_the_first_call_raises` failed without the fix.
+**Test.** Both cases of `test_a_cache_that_was_filled_before_the_first_call_raises` failed without the fix. `test_numbers_that_were_computed_outside_any_call_raise` is expected to fail.

@@ -734,6 +734,8 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1957: [An import stops halfway when an origin node's memory fills](1957-import-stops-halfway-for-memory.md) (open)
 - 1840: [A restart with an empty vocabulary still replaced or deleted the live rows](1840-empty-vocabulary-takes-the-rows-beyond-it.md)
 - 1841: [A restart reset a BatchNorm's running statistics](1841-restart-resets-running-statistics.md)
+- 1840: [A restart with an empty vocabulary still replaced or deleted the live rows](1840-empty-vocabulary-takes-the-rows-beyond-it.md) (fixed in part)
+- 1841: [A restart reset a BatchNorm's running statistics](1841-restart-resets-running-statistics.md) (fixed in part)
 - 1842: [A cache that was filled before a Ranker's first call was served for good](1842-cache-filled-before-the-first-call.md)
 - 1843: [Three sound restarts from a checkpoint were refused](1843-named-checkpoints-are-refused.md) (fixed in part)
 - 1844: [While a load was held back, its publisher kept every id that training published](1844-held-load-keeps-every-id.md)
@@ -748,6 +750,9 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1950: [`libfreshet` raised the limit on descriptors, and so aborted a server that uses `select`](1950-library-raises-the-limit-on-descriptors.md)
 - 1970: [A checkpoint whose layer was taken back removed the relay's log](1970-taken-back-checkpoint-removes-the-log.md)
 - 1971: [A full node freed nothing while it was being sent deletes](1971-deletes-hold-up-their-own-compaction.md)
+- 1960: [A Ranker refused a buffer that its own load hook had filled](1960-buffer-that-a-load-fills-is-refused.md)
+- 1961: [An ordinary table of sines from another device is refused](1961-wide-table-of-sines-refused.md) (open)
+- 1962: [Loading a tower's own statistics let it reset the live ones](1962-own-state-dict-counts-as-a-load.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

@@ -21,7 +21,7 @@ import logging
 import math
 import sys
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence, Set
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence, Set
 from contextlib import AbstractContextManager
 from typing import Protocol, Self
 
@@ -34,7 +34,7 @@ from freshet.interrupts import in_signal_handler
 from freshet.lag import earliest
 from freshet.leaving import is_a_chosen_exit, is_request_to_stop, left_out, why_the_program_ends
 from freshet.owner import Owner
-from freshet.proofs import Proofs
+from freshet.proofs import ANY_SIZE, Proofs
 from freshet.publisher import Publisher
 from freshet.releases import name_in
 from freshet.sender import LAYER, Description, Options, RowQueue, Sender, TowerQueue
@@ -181,6 +181,8 @@ class Mirror:
             self._embeddings[source] = RowQueue(_changes_of(source), source.rows)
         #: For those that had no proof at attach, how many rows they may have before they replace one that was kept.
         self._most_rows: dict[RowSource, float] = {}
+        #: The limits of their proofs, if they have kept rows.
+        self._limits: dict[Lineage, int] = {}
         self._slot_maps = {source: source.slots for source in embeddings if source.slots}
         self._towers = {tower: TowerQueue(Changes(tower.table), tower.description, tower.size) for tower in towers}
         self._tables = {table.name: table for table in share.tables}  # Any rank may mark any of them.
@@ -401,24 +403,29 @@ class Mirror:
         """Raises ValueError unless the model may change the origin's rows. succession.py has the rule."""
         first_publish = self._sender.first_publish
         with self._reading(list(self._embeddings)):
-            receipts = first_publish.look(self._proofs.claims())
+            receipts = first_publish.look(self._proofs.claims({each.lineage: each.rows for each in self._embeddings}))
             replaces = self._options.other_run == "replace"
             proven = {table: set(() if replaces else receipt.proven) for table, receipt in receipts.items()}
             empty = [] if replaces else self._check_descent(proven)
         # Only a mirror that is alone knows that no rank has a proof for an empty table.
         anew = list(self._tables) if replaces else [] if self._is_sharded else empty
-        self._hooks.enter_context(self._proofs.following(first_publish.choose_runs(anew), proven))
+        self._hooks.enter_context(self._proofs.following(first_publish.choose_runs(anew), proven, self._limits))
 
     def _check_descent(self, proven: Mapping[str, Set[int]]) -> list[str]:
         """Returns the tables that have no proof, and need none because the origin has no rows of them."""
         origin, empty = self._publisher._origin(lambda: True), []
         for source, queue in self._embeddings.items():
-            name = source.table.name
-            if any(self._proofs.unproven(source.lineage, proven[name])):
-                if check_same_rows(origin, self._publisher.grid(name), queue.changes, source.rows, source.copy_some):
-                    self._most_rows[source] = check_extra_rows(origin, queue.changes, self._options.extra_rows)
-                else:
-                    empty.append(name)
+            name, grid = source.table.name, self._publisher.grid(source.table.name)
+            if self._has_proof(source, proven[name], ()):
+                continue
+            if not self._has_proof(source, proven[name], [source.rows, ANY_SIZE]) and not check_same_rows(
+                origin, grid, queue.changes, source.rows, source.copy_some
+            ):
+                empty.append(name)
+            elif (kept := check_extra_rows(origin, queue.changes, self._options.extra_rows)) < math.inf:
+                may_grow = source.slots or self._has_proof(source, proven[name], [ANY_SIZE])
+                self._most_rows[source] = math.inf if may_grow else kept - source.first_id
+                self._limits[source.lineage] = source.rows if self._most_rows[source] == source.rows else ANY_SIZE
         for tower in self._towers:
             name = tower.table.name
             unproven = list(itertools.compress(tower.parts(), self._proofs.unproven(tower.lineage, proven[name])))
@@ -428,6 +435,9 @@ class Mirror:
                 )
                 empty += [name] if unproven and not has_row else []
         return empty
+
+    def _has_proof(self, source: RowSource, proven: Set[int], limits: Collection[int]) -> bool:
+        return not any(self._proofs.unproven(source.lineage, self._proofs.with_limited(proven, limits)))
 
     def _stop(self, linger: float) -> None:
         try:

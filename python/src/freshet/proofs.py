@@ -7,6 +7,10 @@ the run begins, and may be untrained. The origin is told that too, and no name s
 
 Parameters that have changed speak for their tower's buffers too. Each rank may keep statistics of its own in those,
 and a distributed checkpoint takes them from any rank. They also speak for the tables that are still frozen.
+
+A table that had no proof, and kept rows beyond its own, must gain no right to them. So all its proofs are recorded
+with a limit, and it gets a name of its own in place of the run's. No such proof allows a delete. The limit is the one
+number of rows for which it holds, if the kept rows began at the table's end, and is otherwise ANY_SIZE.
 """
 
 import contextlib
@@ -17,7 +21,7 @@ import queue
 import secrets
 import threading
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence, Set
 
 import xxhash
 
@@ -29,6 +33,8 @@ from freshet.v1.release_pb2 import RecordProofsRequest
 
 #: How many proofs of a table the origin takes at a time.
 _MOST_PROOFS = 1024
+#: The limit of a table that has room to grow. After a restart, the next rows beyond its end may be its own.
+ANY_SIZE = -1
 
 _log = logging.getLogger("freshet")
 
@@ -40,6 +46,11 @@ def draw_name() -> int:
 
 def digest_of_all(numbers: Iterable[int]) -> int:
     return xxhash.xxh3_64_intdigest(repr(list(numbers)).encode())
+
+
+def _limited(proof: int, rows: int) -> int:
+    """The origin stores these, so the formula must not change."""
+    return digest_of_all([-1, rows, proof])
 
 
 class Proofs:
@@ -57,18 +68,33 @@ class Proofs:
         self._saved_since_change: set[Lineage] = set()
         self._runs: Mapping[str, int] = {}
         self._first: Collection[Lineage] = ()  # those that had no proof at attach
+        self._limited_claims: dict[int, tuple[int, int]] = {}  # each with the claim and the limit that it stands for
+        self._limits: Mapping[Lineage, int] = {}
         self._unsent: queue.SimpleQueue[tuple[str, int] | None] = queue.SimpleQueue()  # None ends them.
         self._runs_are_named = threading.Event()
         self._thread: threading.Thread | None = None
 
-    def claims(self) -> set[int]:
-        """All by which the model could prove its descent."""
+    def claims(self, sizes: Mapping[Lineage, int]) -> set[int]:
+        """All by which the model could prove its descent. sizes has the embeddings' numbers of rows."""
         self._at_attach = {lineage: lineage.digest() for lineage in self._lineages}
-        names = {name for lineage in self._lineages for names in lineage.names() for name in names}
         self._parameters_at_attach = {lineage: lineage.digest_without_buffers() for lineage in self._lineages}
-        digests = {*self._at_attach.values(), *self._parameters_at_attach.values()}
-        joint = _joint(self._at_attach), _joint(self._parameters_at_attach)
-        return {*names, *digests, *joint, _as_first(self._at_attach)}
+        joint = _joint(self._at_attach), _joint(self._parameters_at_attach), _as_first(self._at_attach)
+        claims = {
+            each: {self._at_attach[each], self._parameters_at_attach[each], *joint}.union(*each.names())
+            for each in self._lineages
+        }
+        self._limited_claims = {
+            _limited(claim, limit): (claim, limit)
+            for lineage, rows in sizes.items()
+            for claim in claims[lineage]
+            for limit in (rows, ANY_SIZE)
+        }
+        return set(self._limited_claims).union(*claims.values())
+
+    def with_limited(self, proven: Set[int], limits: Collection[int] | None = None) -> set[int]:
+        """The claims that the origin has confirmed, outright or with one of the limits. None stands for all limits."""
+        limited = filter(None, map(self._limited_claims.get, proven))
+        return {*proven, *(claim for claim, limit in limited if limits is None or limit in limits)}
 
     def unproven(self, lineage: Lineage, proven: Collection[int]) -> list[bool]:
         """For each parameter, whether it lacks a proof among the claims that the origin has confirmed."""
@@ -83,15 +109,18 @@ class Proofs:
         ]
 
     @contextlib.contextmanager
-    def following(self, runs: Mapping[str, int], proven: Mapping[str, Collection[int]]) -> Iterator[None]:
+    def following(
+        self, runs: Mapping[str, int], proven: Mapping[str, Set[int]], limits: Mapping[Lineage, int]
+    ) -> Iterator[None]:
         """Notes each checkpoint, and the last weights, which the trainer may save later. runs has each table's."""
-        self._runs = runs
+        self._runs, self._limits = runs, limits
+        proven = {table: self.with_limited(each) for table, each in proven.items()}
         self._first = {each for each in self._lineages if any(self.unproven(each, proven[each.table.name]))}
         own_names = [(each, name) for each in self._lineages for name in each.own_names(proven[each.table.name])]
         as_first = [(each, _as_first(self._at_attach)) for each in self._first]
         with contextlib.ExitStack() as stack:
             for each in self._lineages:
-                stack.enter_context(each.joined(runs[each.table.name], functools.partial(self._note_save, each)))
+                stack.enter_context(each.joined(self._name_of(each), functools.partial(self._note_save, each)))
             self._send((each, name) for each, name in own_names if each not in self._first)
             self._send(as_first)
             yield
@@ -102,7 +131,7 @@ class Proofs:
             # a name that the origin forgets no later than that they are the first.
             aliases = {} if changed else dict.fromkeys(self._first, draw_name())
             for each in self._lineages:
-                each.leave(aliases.get(each, runs[each.table.name]))
+                each.leave(aliases.get(each, self._name_of(each)))
             if aliases:
                 self._send([*own_names, *aliases.items(), *as_first])
 
@@ -128,6 +157,10 @@ class Proofs:
         if self._thread:
             self._thread.join(max(deadline - time.monotonic(), 0))
         self._stopped.set()
+
+    def _name_of(self, lineage: Lineage) -> int:
+        run = self._runs[lineage.table.name]
+        return digest_of_all([run]) >> 1 if lineage in self._limits else run
 
     def _note_save(self, lineage: Lineage) -> bool:
         """Reports whether the checkpoint may name the run."""
@@ -158,7 +191,8 @@ class Proofs:
 
     def _send(self, proofs: Iterable[tuple[Lineage, int]]) -> None:
         for lineage, proof in proofs:
-            self._unsent.put((lineage.table.name, proof))
+            limit = self._limits.get(lineage)
+            self._unsent.put((lineage.table.name, proof if limit is None else _limited(proof, limit)))
 
     def _run(self) -> None:
         self._runs_are_named.wait()
@@ -172,6 +206,9 @@ class Proofs:
                 for table, each in request.tables.items():
                     each.run = receipts[table].run
                     each.proofs.append(self._runs[table])  # A rank that began later may have renamed the run.
+                for lineage, limit in self._limits.items():
+                    if lineage.table.name in request.tables:  # The origin forgets the oldest proofs.
+                        request.tables[lineage.table.name].proofs.append(_limited(self._name_of(lineage), limit))
                 self._origin.record_proofs(request)
         except FreshetError as error:
             _log.warning("the origin may not know this run's latest checkpoint, and attach may refuse it: %s", error)
@@ -180,7 +217,7 @@ class Proofs:
         batch: list[tuple[str, int]] = []
         while proof := self._unsent.get():
             batch.append(proof)
-            if self._unsent.empty() or len(batch) == _MOST_PROOFS - 1:
+            if self._unsent.empty() or len(batch) == _MOST_PROOFS - 1 - len(self._limits):
                 yield batch
                 batch = []
         if batch:

@@ -90,7 +90,7 @@ def check_same_rows(
 
 
 def check_extra_rows(origin: OriginReader, changes: Changes, extra_rows: str) -> float:
-    """For a shard with no proof. Returns the least id of the rows that it lacks and keeps, and must not grow over.
+    """For a shard with no proof of its right to the rows that it lacks. Returns the least id of those that it keeps.
 
     A refusal comes before the model is given the run's name, by which a second attach could delete those rows.
     """
@@ -103,7 +103,7 @@ def check_extra_rows(origin: OriginReader, changes: Changes, extra_rows: str) ->
         )
     if least < math.inf and extra_rows == "delete":
         raise refusal(f"table {changes.table.name!r}")
-    return math.inf if isinstance(changes, SlotChanges) else least
+    return least
 
 
 def check_same_parts(origin: OriginReader, grid: Grid, table: Table, tower: Weights, parts: Collection[Part]) -> bool:

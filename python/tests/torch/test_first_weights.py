@@ -151,6 +151,61 @@ def test_an_empty_vocabulary_gets_no_right_to_the_rows_beyond_it(publisher, at_f
         expect_refusal(publisher, items)
 
 
+def keeper(publisher, kept):
+    """An embedding of ten rows that had no proof, has kept the rows with those ids, and has been trained."""
+    run(publisher, items := nn.Embedding(10, 8), trains=False, other_run="replace")
+    publisher.publish("items", kept, torch.ones(len(kept), 8).numpy())
+    items = loaded(dict(save(items)))
+    with freshet.torch.attach(publisher, [], {"items": items}, extra_rows="keep"):
+        train(items)
+    return items
+
+
+def keep(publisher, items, grows_to=None):
+    with freshet.torch.attach(publisher, [], {"items": items}, extra_rows="keep") as mirror, mirror.step():
+        train(grown(items, grows_to or len(items.weight)))
+
+
+def grown(items, rows):
+    items.weight.data = torch.cat([items.weight.data, torch.randn(rows - len(items.weight), 8)])
+    return items
+
+
+RESTARTS = {
+    "the same module": lambda items: items,
+    "a named checkpoint": lambda items: loaded(save(items)),
+    "an unnamed checkpoint": lambda items: loaded(dict(save(items))),
+}
+
+
+@pytest.mark.parametrize("kept", [10, 1000])
+@pytest.mark.parametrize("restart", RESTARTS)
+def test_keeping_rows_gives_no_right_to_delete_them(publisher, restart, kept):
+    items = RESTARTS[restart](keeper(publisher, [kept]))
+    expect_refusal(publisher, items)
+    if restart != "an unnamed checkpoint":
+        train(items)
+    keep(publisher, items)
+    expect_refusal(publisher, RESTARTS[restart](items))
+
+
+@pytest.mark.parametrize("when", ["before attach", "under the mirror"])
+@pytest.mark.parametrize(
+    "kept", [10, pytest.param(15, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="1840"))]
+)
+def test_keeping_rows_gives_no_right_to_grow_over_them(publisher, when, kept):
+    items = keeper(publisher, [kept])
+    with pytest.raises(ValueError, match=REFUSAL):
+        keep(publisher, grown(items, 20) if when == "before attach" else items, 20)
+
+
+def test_a_table_that_has_kept_another_writers_rows_may_grow_again_from_an_older_checkpoint(publisher):
+    items = keeper(publisher, [1000])
+    older = save(items)
+    keep(publisher, items, 20)
+    keep(publisher, loaded(older), 30)
+
+
 def frozen_and_trained():
     torch.manual_seed(0)
     return nn.ModuleDict({"frozen": nn.Embedding(50, 8), "trained": nn.Linear(2, 2)})

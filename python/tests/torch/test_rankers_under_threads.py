@@ -218,6 +218,20 @@ def test_a_cache_that_was_filled_before_the_first_call_raises(ranker_of, filled_
         ranker(score, X)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="1842: no trace sees these numbers being taken")
+def test_numbers_that_were_computed_outside_any_call_raise(ranker_of):
+    ranker = ranker_of()
+    kept = ranker.model.bias.tolist()
+
+    def score(_, x):
+        return x + kept[0]
+
+    ranker(score, X)
+    ranker.refresh()
+    with pytest.raises(ValueError, match="the Ranker has replaced"):
+        ranker(score, X)
+
+
 def test_an_array_of_rows_outside_the_model_raises(ranker_of, reader):
     kept = []
 

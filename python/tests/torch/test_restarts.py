@@ -628,11 +628,58 @@ def test_a_layer_may_draw_its_noise_into_a_buffer_before_attach(publisher):
     trainer.run()
 
 
+OVERWRITES = {
+    "copied": lambda weight: weight.data.copy_(torch.randn(weight.shape)),
+    "assigned": lambda weight: setattr(weight, "data", torch.randn(weight.shape)),
+    "orthogonal": nn.init.orthogonal_,
+    "zeros": nn.init.zeros_,
+    "in parts": lambda weight: [part.normal_() for part in weight.data.chunk(4)],
+}
+
+
+@pytest.mark.parametrize("overwrite", OVERWRITES)
+@pytest.mark.parametrize("was", ["mirrored", "loaded"])
+def test_a_model_that_was_overwritten_by_hand_is_refused(publisher, was, overwrite):
+    trainer = Trainer(publisher, 1)
+    checkpoint = trainer.run(10, other_run="replace")
+    for name in "users.weight", "tower.0.weight":
+        if was == "loaded":
+            trainer = restarted_from(publisher, checkpoint)
+        OVERWRITES[overwrite](trainer.get_parameter(name))
+        trainer.expect_refusal()
+        trainer.load_state_dict(checkpoint)
+        trainer.run(1)
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="1750: a copy is taken for training")
-def test_a_model_that_was_overwritten_by_hand_is_refused(publisher):
+def test_a_model_that_was_overwritten_and_then_trained_is_refused(publisher):
     trainer = restarted_from(publisher, Trainer(publisher, 1).run(10, other_run="replace"))
     trainer.users.weight.data.copy_(torch.randn(500, 8))
+    trainer.train_for(1)
     trainer.expect_refusal()
+
+
+def train_until_unlike(trainer):
+    optimizer = optim.SGD(trainer.users.parameters(), lr=0.5)
+    (trainer.users(torch.arange(500)) - torch.randn(500, 8)).square().sum().backward()
+    optimizer.step()
+
+
+CHANGES = {
+    "cast": lambda trainer: trainer.bfloat16().float(),
+    "averaged": lambda trainer: trainer.users.weight.data.lerp_(torch.randn(500, 8), 0.5),
+    "renormalised": lambda trainer: nn.functional.embedding(torch.arange(500), trainer.users.weight.data, max_norm=0.1),
+    "clamped": lambda trainer: trainer.users.weight.data.clamp_(min=0),
+    "rows reset": lambda trainer: trainer.users.weight.data[::2].zero_(),
+    "trained until unlike": train_until_unlike,
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_change_before_attach_is_not_taken_for_an_overwrite(publisher, change):
+    trainer = restarted_from(publisher, Trainer(publisher, 1).run(10, other_run="replace"))
+    CHANGES[change](trainer)
+    trainer.run(1)
 
 
 def test_an_unnamed_copy_lets_in_no_other_run_of_its_seed(publisher):

@@ -134,3 +134,67 @@ def test_a_restart_does_not_reset_the_statistics_of_a_batch_norm(has_parameters)
         with pytest.raises(ValueError, match=f"running_mean.*{REFUSAL}"):
             freshet.torch.attach(publisher, [], {"tower": restarted(dict(tower.named_parameters()))}).close()
         freshet.torch.attach(publisher, [], {"tower": restarted(checkpoint)}).close()
+
+
+def normalised():
+    return nn.Sequential(nn.BatchNorm1d(2), nn.Linear(2, 1))
+
+
+@pytest.fixture
+def trained(publisher):
+    """A tower that has had a mirror, and an older checkpoint of it."""
+    tower = normalised()
+    with freshet.torch.attach(publisher, [], {"tower": tower}, other_run="replace"), torch.no_grad():
+        tower[1].weight += 1
+        tower(torch.randn(9, 2) + 2000)
+        checkpoint = copy.deepcopy(tower.state_dict())
+        tower(torch.randn(9, 2) + 2000)
+    return tower, checkpoint
+
+
+def resume(publisher, tower, passes):
+    for _ in range(passes):
+        tower(torch.randn(9, 2))
+    freshet.torch.attach(publisher, [], {"tower": tower}).close()
+
+
+def load_in_place(tower, checkpoint):
+    for name, tensor in tower.state_dict().items():
+        if name in checkpoint:
+            tensor.copy_(checkpoint[name])
+
+
+LOADS = {
+    "not strictly": lambda tower, checkpoint: tower.load_state_dict(checkpoint, strict=False),
+    "over its own": lambda tower, checkpoint: tower.load_state_dict(tower.state_dict() | checkpoint),
+    "in place": load_in_place,
+    "in place, and then its own": lambda tower, checkpoint: (
+        load_in_place(tower, checkpoint),
+        tower.load_state_dict(tower.state_dict()),
+    ),
+}
+
+
+@pytest.mark.parametrize("passes", [0, 3])
+@pytest.mark.parametrize("load", LOADS)
+def test_statistics_must_have_been_loaded_however_the_parameters_were(publisher, trained, load, passes):
+    checkpoint, partly, whole = trained[1], normalised(), normalised()
+    LOADS[load](partly, {name: checkpoint[name] for name, _ in partly.named_parameters()})
+    with pytest.raises(ValueError, match=f"running_mean.*{REFUSAL}"):
+        resume(publisher, partly, passes)
+    LOADS[load](whole, checkpoint)
+    resume(publisher, whole, passes)
+
+
+def test_statistics_that_a_mirror_has_had_may_go_on_learning_before_the_next(publisher, trained):
+    resume(publisher, copy.deepcopy(trained[0]), 3)
+    resume(publisher, trained[0], 3)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="1841: a copy hides who counted the batches")
+def test_new_statistics_are_refused_though_they_were_copied_after_a_pass(publisher, trained):
+    tower = normalised()
+    tower.load_state_dict({name: trained[1][name] for name, _ in tower.named_parameters()}, strict=False)
+    tower(torch.randn(9, 2))
+    with pytest.raises(ValueError, match=REFUSAL):
+        resume(publisher, copy.deepcopy(tower), 0)

@@ -108,6 +108,32 @@ def test_a_ranker_follows_its_trainers_buffer_and_leaves_the_given_model_alone(t
     assert (ranker(), model()) == (second, 1)
 
 
+def test_an_expanded_buffer_is_given_the_trainers_values(train, reader):
+    ours, tower = torch.tensor([1.0, 2.001]).expand(3, 2), Tower(torch.ones(1))
+    tower.constant = torch.tensor([1.0, 2.0]).expand(3, 2)
+    train(ours)
+    freshet.torch.load_dense(reader, "fp32", tower)
+    assert torch.equal(tower.constant, ours)
+
+
+def test_a_ranker_may_fill_a_buffer_from_each_load_of_its_weights(train, reader):
+    def fill(tower, _):
+        tower.constant.copy_(tower.bias.detach())
+
+    model = Tower(torch.zeros(1))
+    model.register_load_state_dict_post_hook(fill)
+    train(torch.zeros(1))
+    ranker = freshet.torch.Ranker(reader, model, {"fp32": model})
+    train(torch.zeros(1))
+    ranker.refresh()
+    assert ranker() == ranker.model.bias
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="1961: its values are too large to send")
+def test_a_wide_table_of_sines_from_another_device_is_served(train):
+    train(sines(torch.float32, 5000, 512))(sines(torch.float64, 5000, 512))
+
+
 def test_values_that_the_region_lacks_are_waited_for_and_a_restart_sends_them_again(train, publisher, eventually):
     ours, theirs = torch.tensor([1.001]), torch.ones(1)
     served = train(ours)

@@ -25,7 +25,7 @@ class DrawWatch:
 
     def watch(self, module: nn.Module, name: str) -> None:
         """A buffer is not watched. One that is drawn holds noise, as in a noisy layer."""
-        if (weight := _parameter_of(module, name)) is not None:
+        if (weight := parameter_of(module, name)) is not None:
             _listen(self._note_draw)
             with torch._C.DisableTorchFunction():
                 size = weight.numel()
@@ -38,7 +38,7 @@ class DrawWatch:
             modules = self._modules.get(size) if type(size) is int else None
             for reference in modules.valuerefs() if modules else ():
                 module, name = reference(), reference.key[1]
-                if module is not None and _is_all_of(tensor, _parameter_of(module, name)):
+                if module is not None and _is_all_of(tensor, parameter_of(module, name)):
                     self._hear(module, name)
 
 
@@ -66,7 +66,7 @@ def _listen(hear: Callable[[torch.Tensor], None]) -> None:
         setattr(torch.Tensor, name, _HeardMethod(getattr(torch.Tensor, name), hear))
 
 
-def _parameter_of(module: nn.Module, name: str) -> torch.Tensor | None:
+def parameter_of(module: nn.Module, name: str) -> torch.Tensor | None:
     parameters = module._parameters
     return parameters[name] if name in parameters else None  # noqa: SIM401, since a TorchScript module's have no get
 

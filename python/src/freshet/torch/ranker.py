@@ -342,7 +342,8 @@ class Ranker(ConnectedModule):
     def _load_tower(self, reader: Reader, table: str, model: nn.Module) -> LoadedTower:
         tower = model.get_submodule(self._paths[table])
         with self._fixed.loading(model):
-            return load_tower(reader, table, tower, model, set(self._fixed.state_in(model).values()))
+            fixed = set(self._fixed.state_in(model).values())
+            return load_tower(reader, table, tower, model, fixed, self._refresher.records.get(table))
 
     def _told_of_load(self, template: ModelCopy) -> ModelCopy:
         """A module around a tower may keep results of it too. But its own loading may need the embeddings' weights."""

@@ -24,8 +24,9 @@ from torch.nn.utils.parametrizations import _SpectralNorm
 from freshet.proofs import digest_of_all, draw_name
 from freshet.table import Table
 from freshet.torch.digests import digest_of
-from freshet.torch.draws import DrawWatch
+from freshet.torch.draws import DrawWatch, parameter_of
 from freshet.torch.moments import untraced
+from freshet.torch.samples import Sample, sample_of
 from freshet.torch.writes import is_plain, writes_to
 
 _KEY = "freshet_runs"
@@ -38,10 +39,16 @@ class _Mark:
 
     #: By weight, the runs that it descends from.
     names: dict[str, Set[int]] = field(default_factory=dict)
+    #: By parameter, some of the values with which a load or a mirror left it.
+    samples: dict[str, Sample | None] = field(default_factory=dict)
     #: The weights that the last load has filled.
     loaded: set[str] = field(default_factory=set)
-    #: Whether the last load has filled a normalisation's statistics.
+    #: Whether a load has filled a normalisation's statistics.
     has_statistics: bool = False
+    #: Whether a mirror has had them.
+    had_mirror: bool = False
+    #: How many counted writes to its mean have brought nothing in: the constructor's, and loads of its own state_dict.
+    idle_writes: int = 1
     #: The run of each open mirror, by the function that hears a save, and says whether it may name that run.
     mirrors: dict[Callable[[], bool], int] = field(default_factory=dict)
     #: The name that the last mirror gave it, and the digests with which that left the weights.
@@ -73,11 +80,29 @@ def weights_of(module: nn.Module) -> dict[str, torch.Tensor]:
 
 
 def unlearnt_statistics(module: nn.Module) -> list[torch.Tensor]:
-    """Those of a normalisation that are as they were built, and that no load has filled. No proof speaks for them."""
+    """Those of a normalisation that nothing has filled since it was built. No proof speaks for them.
+
+    A forward pass makes no counted write to the mean, and one to the count of batches, which it raises by one.
+    So if that count is no higher than its writes, all its batches were seen by this very module.
+    """
     if not isinstance(module, _NormBase) or module.running_mean is None or module.running_var is None:
         return []
-    is_new = not module.running_mean.any() and module.running_var.eq(1).all()
-    return [module.running_mean, module.running_var] if is_new and not _mark_of(module).has_statistics else []
+    mark, mean, batches = _mark_of(module), module.running_mean, module.num_batches_tracked
+    is_new = not mean.any() and module.running_var.eq(1).all()
+    began_here = batches is not None and batches > 0 and writes_to(batches) >= batches + writes_to(mean)
+    is_unfilled = began_here and not mark.had_mirror and writes_to(mean) <= mark.idle_writes
+    return [mean, module.running_var] if (is_new or is_unfilled) and not mark.has_statistics else []
+
+
+def _note_statistics(module: _NormBase, given: object) -> None:
+    """A program may lay a checkpoint's parameters over the model's own state_dict, and load that."""
+    mark, mean = _mark_of(module), module.running_mean
+    if isinstance(given, torch.Tensor) and mean is not None:
+        is_own = is_plain(mean) and is_plain(given) and torch._C._is_alias_of(mean, given)  # type: ignore[attr-defined]
+        if is_own and writes_to(mean) <= mark.idle_writes:
+            mark.idle_writes = writes_to(mean) + 1
+        else:
+            mark.has_statistics = True
 
 
 def _name_of_this_save(module: nn.Module, own_name: int) -> int:
@@ -106,6 +131,7 @@ class ModuleLineage:
         # A shard is only a view of its module's weight.
         self._homes = [homes.get(id(tensor), (module, "weight")) for tensor in tensors()]
         self._modules = list({id(part): part for part, _ in self._homes}.values())
+        self._norms = [part for part in module.modules() if isinstance(part, _NormBase)]
         self._digests: dict[int, int] = {}  # by the id of each tensor, as of the last call of digest
 
     def digest(self) -> int:
@@ -121,7 +147,7 @@ class ModuleLineage:
         return [has_had_a_load and name not in _mark_of(part).loaded for part, name in self._homes]
 
     def names(self) -> list[Set[int]]:
-        return [_mark_of(part).names.get(name, frozenset()) for part, name in self._homes]
+        return [_names_of(part, name) for part, name in self._homes]
 
     def own_names(self, proven: Collection[int]) -> set[int]:
         own = [(part, name) for part in self._modules if (name := _mark_of(part).own_name)]
@@ -145,10 +171,12 @@ class ModuleLineage:
 
         listeners = [(part, functools.partial(hear, id(part))) for part in self._modules]
         for (part, name), names in zip(self._homes, self.names(), strict=True):
-            _mark_of(part).names[name] = {*names, run}
+            _mark_of(part).names[name], _mark_of(part).samples[name] = {*names, run}, None
         for part, listener in listeners:
             mark = _mark_of(part)
             mark.mirrors[listener], mark.own_name, mark.left = run, None, None
+        for norm in self._norms:
+            _mark_of(norm).had_mirror = True
         try:
             yield
         finally:
@@ -161,6 +189,21 @@ class ModuleLineage:
         for part in self._modules:
             digests = [self._digests.get(id(each)) for each in weights_of(part).values()]
             _mark_of(part).left = (name, list(filter(None, digests))) if all(digests) else None
+        for part, weight in self._homes:
+            _take_sample(part, weight)
+
+
+def _take_sample(module: nn.Module, name: str) -> None:
+    mark = _mark_of(module)
+    mark.samples[name] = sample_of(parameter_of(module, name)) if mark.names[name] else None
+
+
+def _names_of(module: nn.Module, name: str) -> Set[int]:
+    mark = _mark_of(module)
+    sample = None if mark.mirrors else mark.samples.get(name)
+    if sample and sample.shows_overwrite(parameter_of(module, name)):
+        return frozenset()
+    return mark.names.get(name, frozenset())
 
 
 def _tell_mirrors(module: nn.Module) -> list[int]:
@@ -193,6 +236,8 @@ def _note_load(module: nn.Module, given: Mapping[str, object], metadata: Mapping
                 mark.loaded.add(name)
             if mark.names[name]:
                 _draws.watch(module, name)
+            if not mark.mirrors:
+                _take_sample(module, name)
 
 
 def _note_draw(module: nn.Module, name: str) -> None:
@@ -228,9 +273,9 @@ def _listen() -> None:
         *args: Any,
         **kwargs: Any,
     ) -> None:
-        load(module, state_dict, prefix, local_metadata, *args, **kwargs)
         if isinstance(module, _NormBase) and not torch.compiler.is_compiling():
-            _mark_of(module).has_statistics = f"{prefix}running_mean" in state_dict
+            _note_statistics(module, state_dict.get(f"{prefix}running_mean"))
+        load(module, state_dict, prefix, local_metadata, *args, **kwargs)
         if mark := _marks.get(id(module)):
             mark.loaded.clear()
         if given := {name: state_dict[prefix + name] for name in weights_of(module) if prefix + name in state_dict}:

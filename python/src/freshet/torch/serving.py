@@ -51,11 +51,17 @@ def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
 
 
 def load_tower(
-    reader: Reader, table: str, module: nn.Module, model: nn.Module, fixed: Set[torch.Tensor] = frozenset()
+    reader: Reader,
+    table: str,
+    module: nn.Module,
+    model: nn.Module,
+    fixed: Set[torch.Tensor] = frozenset(),
+    last: record.Record | None = None,
 ) -> LoadedTower:
     """As load_dense, for a part of a model that has been through undo_eval. It has no stand-in's options compared.
 
-    The buffers in fixed keep their values.
+    The buffers in fixed keep their values. last is the record of the module's last load. Buffers are not compared with
+    the same values twice, since a module may fill one from its weights when it hears of a load.
     """
     if not reader.table(table).dense:
         raise ValueError(f"table {table!r} is not dense: use a freshet.torch.Embedding or EmbeddingBag")
@@ -88,7 +94,8 @@ def load_tower(
     trained_with = record.split(tags)[0]
     with as_the_trainer_was(model, in_eval=eval_tag(tag) in tags):
         row = functools.cache(functools.partial(_buffers_of, reader, table))
-        buffers = buffers_to_load(table, module, trained_with, row, fixed)
+        are_known = record.buffers_in(trained_with) == record.buffers_in(last or {})
+        buffers = {} if are_known else buffers_to_load(table, module, trained_with, row, fixed)
         _copy_all_or_none([*tensors, *buffers], [*torch.split(weights, sizes), *buffers.values()])
         torch.clear_autocast_cache()  # It keeps this thread's casts of the old weights until its outermost block ends.
         announce_load(module)

@@ -88,6 +88,8 @@ def buffers_to_load(
             if kind and xxhash.xxh3_64_hexdigest(_bytes_of(buffer, kind)) == theirs["digests"][str(kind)]:
                 continue
             if "place" in theirs and _is_near(buffer, values := _values_in(row(), theirs, table)):
+                if 0 in buffer.stride():  # An expanded tensor cannot be written.
+                    buffer.data = buffer.contiguous()
                 wanted[buffer] = values
                 continue
         listed = f"{table.partition('@')[0]}.{name}"
