@@ -41,6 +41,8 @@ The first has no guess in it, but stops ordinary programs, and no list of except
 
 The second was kept. A load, and the end of a mirror, keep a few thousand [values](../../python/src/freshet/torch/samples.py) of each named parameter. If `attach` finds them constant, or correlated by under 0.25 with those, the name does not count. Likeness never gives a right, and long training is never judged, so neither 1241 nor 1255 comes back.
 
+Its first version refused a cast that rounds all of a weight to one number, as bfloat16 does with a gain that has hardly been trained. So values that are all within an eighth of the old ones are no overwrite. Both cases of `test_a_cast_may_round_all_of_a_weight_to_one_number` failed without that.
+
 **Cost.** Up to 16 KiB for each named parameter, and a small copy from its device at each load. Weights that are solved for by hand before `attach`, and come out unrelated to their checkpoint, now need `other_run="replace"`. So do rows that are put in another order.
 
 **Tests.** `test_a_model_that_was_overwritten_by_hand_is_refused` now has ten cases, which all failed without this. `test_a_change_before_attach_is_not_taken_for_an_overwrite` has the table's first four rows. `test_a_model_that_was_overwritten_and_then_trained_is_refused` is expected to fail.

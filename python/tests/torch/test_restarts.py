@@ -682,6 +682,15 @@ def test_a_change_before_attach_is_not_taken_for_an_overwrite(publisher, change)
     trainer.run(1)
 
 
+@pytest.mark.parametrize(("level", "spread", "dtype"), [(1, 1e-4, torch.bfloat16), (0, 1e-9, torch.float16)])
+def test_a_cast_may_round_all_of_a_weight_to_one_number(publisher, level, spread, dtype):
+    trainer = Trainer(publisher, 1)
+    nn.init.normal_(trainer.users.weight, level, spread)
+    with freshet.torch.attach(publisher, [], trainer.modules_by_table, other_run="replace"):
+        trainer.users.weight.data += spread
+    trainer.to(dtype).float().run(1)
+
+
 def test_an_unnamed_copy_lets_in_no_other_run_of_its_seed(publisher):
     other, live = Trainer(publisher, 1), Trainer(publisher, 1)
     other.train_for(10)

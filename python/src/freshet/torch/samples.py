@@ -33,7 +33,9 @@ class Sample(NamedTuple):
         both = np.stack([self.values, now.values], dtype=np.float64)
         if not np.isfinite(both).all() or not np.ptp(both[0]):
             return False
-        return bool(not np.ptp(both[1]) or np.corrcoef(both)[0, 1] < _LEAST_CORRELATION)
+        if np.allclose(now.values, self.values, rtol=1 / 8, atol=1e-7):  # A cast may round a gain of about 1 to just 1.
+            return False
+        return bool(not np.ptp(both[1]) or np.corrcoef(both).min() < _LEAST_CORRELATION)
 
 
 def sample_of(weight: torch.Tensor | None) -> Sample | None:
