@@ -39,6 +39,9 @@ No run that ended had a violation, and the fullest window had 99.1% of its budge
 The last row is the fair comparison, and has none of the collapse of the robbed runs. In those, Europe's return left a backlog of 5,000 rows to the end, where 2,800 is usual.
 We have not shown that the old code does the same when it is robbed, so that may yet be a regression.
 
+The new code also **failed** a short `chaos --size 16MB --regions 2 --measure 25m`, on idle cores: half of the hosts were not yet ready at its end. That leaves 5 quiet minutes where the scenario has 16, and it was not played before.
+They all converged afterwards, and there was no violation in 65 faults.
+
 ## A relay that stands by
 
 One relay was cut off from the origin, and so got 50,000 rows a second of 512 weights from its sibling. Its card then carried 80% of the 180 Mbit/s that this took. One run each:
