@@ -1,6 +1,6 @@
 # Tries against audits beside rounds, and the alarm of lost rows
 
-A model that had not written [these changes](audits-beside-rounds.md) tried for 25 minutes to break them at `dbd75b32`, and found no bug.
+A model that had not written [these changes](audits-beside-rounds.md) tried for 25 minutes to break them at `dbd75b32`, and found no loss or wrong answer. It found [one slow case](#wrong-values-on-a-restarted-host), which is open.
 It ran real origins, relays and hosts on one to four cores of a very crowded machine, so the times are rough. We did not keep the stolen time.
 
 ## A true loss
@@ -27,6 +27,7 @@ We gave 300 cold rows other values, under good checksums, in the memory of three
 - After SIGTERM they answered again in 1, 69 and 71 s. Each had mended exactly 300 rows, and its first answer had no wrong one.
 - We then forged 50 more on each. `freshet verify` took 81 s, and counted exactly 150, so rows that were only late did not count.
 - With a relay killed 8 s into the verification, one thin host was ready after 108 s. The other was still mending rows when our own time limit ended the run, at 117 s.
+  In a second run neither was ready in 170 s. They had mended 277 and 291 of the 300 rows, and refused lookups meanwhile. We did not find the cause, or run this at `c18d1f92`, where such a host was not ready in 180 s even with no fault.
 
 ## Hosts that restart together
 
@@ -43,12 +44,13 @@ The differences are within the noise. In the last line, relays reported 12 sessi
 ## The tests
 
 - The short simulations pass. On one or two cores the first run reached its limit of 15 minutes with no failure, and the unfinished tests passed in a second.
+- Six end-to-end tests of last copies, flipped bits and `verify` pass.
 - The helper `hop` is as strict as it was. It skips only `Verified`, which is not for a `Receiver`, and `serving` is off unless a test sets it.
 - `TestAnAuditHardlyDelaysALongRound` fails if a round never stops being young, and also if an old round leaves an audit equal bytes. In both cases a round of 6 steps took 18.
 
 ## Leads
 
-- How soon a host on a thin card is verified when its relay dies meanwhile.
+- Why a host on a thin card is verified so slowly when its relay dies meanwhile, and whether that always ends.
 - Restarts at a shard's full size and rate, and the hourly audit during a mass catch-up or of a slow sibling relay.
 - A loss through a restore of memory snapshots, where no new term shows it.
 - At `c18d1f92`, three sessions among the ten crowded hosts could not decode a block. We did not look for the reason.
