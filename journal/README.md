@@ -333,5 +333,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against a full origin, and patience in a crowd](tries-against-a-full-origin.md)
 - [Tries against cancels, held loads and an origin node's readiness](tries-against-cancels-loads-and-readiness.md)
 - [Tries against saved names, announcements and interrupted layers](tries-against-saved-names-and-interrupted-layers.md)
+- [Tries against the set-aside folders](tries-against-the-set-aside-folders.md)
 
 [bugs/](bugs/README.md) has the bugs against the promises, one file each.

@@ -747,6 +747,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1925: [A relay on an adopted copy took over the live cluster's hosts](1925-an-adopted-copy-takes-over-live-hosts.md)
 - 1926: [A deleted name joined the live cluster to a restore drill](1926-a-deleted-name-joins-a-drill.md)
 - 1930: [One `set-aside-N` folder could mix two losses](1930-a-folder-mixes-two-losses.md)
+- 1935: [One loss could fill all eight `set-aside-N` folders](1935-one-loss-fills-all-eight-folders.md)
 - 1950: [`libfreshet` raised the limit on descriptors, and so aborted a server that uses `select`](1950-library-raises-the-limit-on-descriptors.md)
 - 1970: [A checkpoint whose layer was taken back removed the relay's log](1970-taken-back-checkpoint-removes-the-log.md)
 - 1971: [A full node freed nothing while it was being sent deletes](1971-deletes-hold-up-their-own-compaction.md)

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -62,7 +63,15 @@ func lossIn(names []string, overrides []row.Version) loss {
 	return l
 }
 
-func isAfter(override, version row.Version) bool { return override.Time().After(version.Time()) }
+// oneCommand is how far apart the overrides of one command are taken to be. Each group's leader gives its own a version.
+const oneCommand = time.Minute
+
+// isAfter reports whether an override came after a state with this highest version. An idle group's highest version is that of its
+// last override. The overrides by which the same command took other groups to that era may be a little later, but do not count.
+func isAfter(override, highest row.Version) bool {
+	lead := override.Time().Sub(highest.Time())
+	return lead > 0 && (override.Era() != highest.Era() || lead > oneCommand)
+}
 
 // includes reports whether the state that a note would name is of this loss.
 func (l loss) includes(note string, groups int) bool {

@@ -26,6 +26,7 @@ type lossStep struct {
 func TestAFolderHoldsTheRowsOfOneLoss(t *testing.T) {
 	at := versionAt
 	first, second := []row.Version{at(1, 200)}, []row.Version{at(2, 400)}
+	staggered := []row.Version{at(1, 200), at(1, 201), at(1, 202)}
 	for name, steps := range map[string][]lossStep{
 		"a host follows the override between two partitions of one loss": {
 			{0, at(0, 100), nil, 1}, {3, at(0, 90), first, 1}, {1, at(0, 110), first, 1}, {2, at(5, 100), first, 1},
@@ -38,6 +39,13 @@ func TestAFolderHoldsTheRowsOfOneLoss(t *testing.T) {
 		},
 		"a partition of the first loss comes last": {
 			{0, at(1, 300), first, 1}, {1, at(0, 100), first, 2}, {3, at(0, 100), first, 2},
+		},
+		"one command overrode the groups at different times, and they have been idle since": {
+			{0, at(1, 200), staggered, 1}, {1, at(1, 201), staggered, 1}, {2, at(1, 202), staggered, 1}, {3, at(1, 200), staggered, 1},
+			{0, at(2, 500), second, 2}, {4, at(2, 500), second, 2},
+		},
+		"a group reaches the era of another by a much later override": {
+			{0, at(1, 100), nil, 1}, {1, at(1, 300), first, 2},
 		},
 		"the first loss had a clock that was far ahead": {
 			{0, at(0, 9000), nil, 1}, {1, at(0, 9001), first, 1}, {3, at(1, 300), first, 2},
