@@ -77,7 +77,7 @@ func (c *RollCall) Take(now time.Duration, clock Clock, reports map[string]Repor
 		}
 	}
 
-	var mirrors []Mirror
+	var mirrors, outlived []Mirror
 	for _, m := range logged.Mirrors {
 		report, wasHeard := reports[m.Writer]
 		switch {
@@ -91,9 +91,13 @@ func (c *RollCall) Take(now time.Duration, clock Clock, reports map[string]Repor
 		case oldestRunning <= m.Saw:
 			missing = append(missing, m.Writer)
 		case hasListened:
+			outlived = append(outlived, m)
 			continue
 		}
 		mirrors = append(mirrors, m)
+	}
+	if len(missing) > 0 { // One of those may have run beside them, and be only paused or cut off.
+		mirrors = append(mirrors, outlived...)
 	}
 
 	revision := logged.Revision + 1

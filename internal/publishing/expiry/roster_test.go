@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // job is some mirrors of a table, and the leader of group 0 that hears them.
@@ -130,4 +132,43 @@ func TestTheWaitForAMirrorIsNotTraining(t *testing.T) {
 	if tick, due := keeper.Next(5*time.Minute, Clock{TTL: time.Hour}, time.Hour); due {
 		t.Errorf("the clock got %+v", tick)
 	}
+}
+
+func TestAPauseOfItsLastPeerDoesNotMakeADeadMirrorForgotten(t *testing.T) {
+	j := newJob(t, "dead", "peer")
+	delete(j.running, "dead")
+	j.expect(2, "dead")
+	j.running["newcomer"] = 1
+	j.expect(3, "dead")
+	delete(j.running, "peer")
+	j.run(time.Minute)
+	j.running["peer"] = 1
+	j.expect(3, "dead")
+
+	delete(j.running, "peer")
+	j.run(time.Minute)
+	j.running["peer"] = 2
+	j.expect(2)
+}
+
+func TestADeadMirrorIsStillMissingAfterItsPeerRestarts(t *testing.T) {
+	if knownbug.StillFails(t, `\[\] are missing, want \["dead"\]`) {
+		return
+	}
+	j := newJob(t, "dead", "peer")
+	delete(j.running, "dead")
+	j.expect(2, "dead")
+	j.running["peer"] = 2
+	j.expect(2, "dead")
+}
+
+func TestAMirrorThatClosedJustBeforeAnElectionIsNotMissing(t *testing.T) {
+	if knownbug.StillFails(t, `\["closed"\] are missing`) {
+		return
+	}
+	j := newJob(t, "closed", "peer")
+	delete(j.running, "closed")
+	j.reports["closed"] = Report{Epoch: 1, At: j.now}
+	j.changeLeader()
+	j.expect(1)
 }

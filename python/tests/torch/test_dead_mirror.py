@@ -18,7 +18,7 @@ TABLE = {"format": "fp32", "dimension": 4, "ttl": "6s", "max_expiry_share": 1}
 
 @pytest.fixture(scope="module")
 def cluster():
-    tables = [TABLE | {"name": name} for name in ("died", "closed", "restarted", "yardstick")]
+    tables = [TABLE | {"name": name} for name in ("died", "closed", "restarted", "yardstick", "flushed")]
     with Cluster(tables) as cluster:
         yield cluster
 
@@ -81,3 +81,19 @@ def test_only_the_rows_of_a_mirror_that_died_beside_another_are_kept(cluster, re
 
         assert "no longer waits" in run(cluster, "expire", "died", "--accept-data-loss")
         train_until(lambda: not has("died"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a mirror's close says that it has ended on purpose")
+def test_a_trainer_that_flushes_and_ends_stops_no_clock(cluster, reader, eventually):
+    def is_missed():
+        return "flusher" in run(cluster, "expire", "flushed")
+
+    with contextlib.ExitStack() as stack:
+        survivor = Worker(stack, cluster, "stayer", 0, ["flushed"])
+        with crashing() as other:
+            ending = Worker(other, cluster, "flusher", 1, ["flushed"])
+            eventually(lambda: ending.train() or bool(re.search(r"flushed +6\.0s +[3-9]", run(cluster, "status"))))
+            ending.mirror.flush()
+            ending.publisher.close()
+        eventually(lambda: survivor.train() or is_missed() or not reader.lookup("flushed", [1]).found[0])
+        assert not is_missed()
