@@ -334,5 +334,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against cancels, held loads and an origin node's readiness](tries-against-cancels-loads-and-readiness.md)
 - [Tries against saved names, announcements and interrupted layers](tries-against-saved-names-and-interrupted-layers.md)
 - [Tries against the set-aside folders](tries-against-the-set-aside-folders.md)
+- [Tries against the roster of mirrors](tries-against-the-roster-of-mirrors.md)
 
 [bugs/](bugs/README.md) has the bugs against the promises, one file each.

@@ -172,3 +172,12 @@ func TestAMirrorThatClosedJustBeforeAnElectionIsNotMissing(t *testing.T) {
 	j.changeLeader()
 	j.expect(1)
 }
+
+func TestANewcomerThatJoinsUnderANewLeaderMakesNobodyForgotten(t *testing.T) {
+	j := newJob(t, "a", "dead")
+	j.changeLeader()
+	j.running = map[string]uint64{"newcomer": 1}
+	j.run(5 * time.Second)
+	j.running["a"] = 1
+	j.expect(3, "dead")
+}
