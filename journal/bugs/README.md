@@ -514,7 +514,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1335: [Shards refuse, or stay behind, after a relay's restart, verdict or shortage of CPU](1335-shards-behind-after-a-relays-fault.md) (fixed in part)
 - 1700: [The work stayed with a stand-in that could not do it all](1700-work-stays-with-an-overworked-stand-in.md)
 - 1701: [A relay on a bad path was not found sick while both relays were robbed](1701-theft-hides-a-bad-path.md)
-- 1702: [An import returned while the sibling's rows were piling up](1702-import-returns-while-rows-pile-up.md)
+- 1702: [An import returned while the sibling's rows were piling up](1702-import-returns-while-rows-pile-up.md) (fixed in part)
 - 1770: [After an answer had stalled for 30 s, its connection stayed open and mute](1770-connection-stays-open-and-mute.md)
 - 1771: [A mended relay stayed sick, because rows piled up at its stand-in's slow card](1771-mended-relay-stays-sick-for-its-stand-in.md) (fixed in part)
 - 1772: [A sick stand-in was excused for twice as long as its sibling had been sick](1772-sick-stand-in-is-excused-too-long.md)
@@ -566,7 +566,10 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1308: [A large lookup failed when one of two copies died](1308-large-lookup-fails-beside-a-copy.md)
 - 1309: [A reader with little time kept using a stalled host](1309-reader-keeps-a-stalled-host.md)
 - 1310: [A publish took 11 s in a rolling restart](1310-slow-publish-in-a-rolling-restart.md) (not reproduced)
-- 1311: [Cancelling a large lookup took up to a second](1311-cancel-takes-a-second.md)
+- 1311: [Cancelling a large lookup took up to a second](1311-cancel-takes-a-second.md) (fixed in part)
+- 2100: [A generator in a `Ranker`'s model starts over at each refresh](2100-generator-starts-over.md) (open)
+- 2101: [A graph of a `Ranker` keeps its old towers](2101-graph-keeps-old-towers.md) (open)
+- 2102: [`attach` takes two embeddings under each other's tables](2102-embeddings-under-each-others-tables.md) (open)
 - 1420: [A C or Go ranker followed a release that had an extra table](1420-c-ranker-follows-an-extra-table.md)
 - 1421: [A restart without a checkpoint replaced the live model, if no trained row was in the sample](1421-trained-rows-outside-the-sample.md)
 - 1423: [A persistent buffer of integers outside the towers was served untrained](1423-integer-buffer-outside-a-tower.md)
@@ -586,10 +589,10 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1224: [A rollback over one huge delete held all its rows in memory](1224-history-in-parts.md)
 - 1225: [One dead relay holds up a cold start, and so stops every region](1225-one-dead-relay-holds-up-a-cold-start.md) (open)
 - 1226: [`promote --when-ready` during a cut failed the lookups that name no release](1226-when-ready-skips-its-check.md)
-- 1227: [Dropped tables cost memory for ever, so a cluster can create only 40,000](1227-drops-are-kept-for-ever.md)
+- 1227: [Dropped tables cost memory for ever, so a cluster can create only 40,000](1227-drops-are-kept-for-ever.md) (open)
 - 1228: [Rescues refuse a whole salvage, or strand a release](1228-rescues-that-refuse-whole-salvages.md) (open)
 - 1229: [`retire` deleted a release that rankers read through a host without relays](1229-retire-behind-a-cut.md)
-- 1233: [Restored rows lost their priority, and a returning node its history](1233-rollbacks-priority-and-copies.md)
+- 1233: [Restored rows lost their priority, and a returning node its history](1233-rollbacks-priority-and-copies.md) (fixed in part)
 - 1247: [Caches outside the model outlive a refresh](1247-caches-outside-the-model.md) (fixed in part)
 - 1248: [With PyTorch 2.11, compiled code read replaced weights unseen](1248-old-pytorch-hides-replaced-weights.md)
 - 1251: [Threads under autocast got `ValueError` after refreshes](1251-threads-under-autocast.md)
@@ -605,9 +608,9 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1980: [A region stays out after a short cut, if the egress only just misses the target](1980-a-region-stays-out-under-a-full-egress.md) (open)
 - 1270: [Some bytes cross a link outside its budget](1270-bytes-outside-the-budget.md) (open)
 - 1920: [A region that returns makes the others staler, though each has its own link](1920-a-returning-region-slows-the-others-on-direct-links.md) (open)
-- 1269: [A failing name server erased the last answer, and stranded nodes that started](1269-a-failing-name-server-strands-nodes.md)
+- 1269: [A failing name server erased the last answer, and stranded nodes that started](1269-a-failing-name-server-strands-nodes.md) (fixed in part)
 - 1281: [Dense layers took hosts and relays far past their memory limit](1281-layers-pass-the-memory-limit.md)
-- 1282: [The kernel kills a host that shares its limit with another process](1282-host-under-a-shared-limit.md)
+- 1282: [The kernel kills a host that shares its limit with another process](1282-host-under-a-shared-limit.md) (fixed in part)
 - 1283: [A relay that ran within its limit cannot load its own folder](1283-relay-cannot-load-its-own-folder.md)
 - 1284: [A tombstone takes a whole row's memory](1284-tombstone-takes-a-rows-memory.md)
 - 1285: [An origin node had no stop before its memory limit, and could not start on a full disk](1285-origin-node-has-no-stop.md)
@@ -664,17 +667,17 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1345: [`Submit` stayed blocked with nothing waiting](1345-submit-stays-blocked-with-nothing-waiting.md)
 - 1346: [The origin takes far less than a thousand trainers offer](1346-overload-makes-a-row-dearer.md) (fixed in part)
 - 1347: [Rows waited out a beat on a quiet relay](1347-rows-wait-out-a-beat-on-a-quiet-relay.md)
-- 1680: [A leader was called sick for its followers' stall](1680-leader-is-blamed-for-its-followers.md)
+- 1680: [A leader was called sick for its followers' stall](1680-leader-is-blamed-for-its-followers.md) (fixed in part)
 - 1681: [A lane's window grew on a round trip that flattered its path](1681-a-window-grew-on-a-flattering-round-trip.md)
 - 1740: [A new host in a mesh waited for another model's backlog](1740-new-host-waits-for-another-model.md)
-- 1741: [After a pause, a host refused the callers whose lookups had waited for it](1741-a-paused-host-doubts-its-callers.md)
+- 1741: [After a pause, a host refused the callers whose lookups had waited for it](1741-a-paused-host-doubts-its-callers.md) (fixed in part)
 - 1742: [Rankers that were restored from one snapshot looked like a freeze](1742-copies-of-a-snapshot-share-a-name.md)
-- 1531: [Under overload, tickets lapsed before they were used](1531-tickets-lapse-under-overload.md)
+- 1531: [Under overload, tickets lapsed before they were used](1531-tickets-lapse-under-overload.md) (fixed in part)
 - 1532: [A plain `Publish` could take a copy for each group](1532-plain-publish-takes-a-copy-for-each-group.md)
 - 1540: [A busy layer's log took 175 times its size of a relay's disk](1540-a-busy-layer-fills-a-relays-disk.md)
 - 1541: [Small layers kept a large one out of memory until its relay refused](1541-small-layers-starve-a-large-one.md)
 - 1542: [A disk that hangs keeps replaced layers in a relay's memory](1542-a-hung-disk-keeps-replaced-layers.md)
-- 1543: [Layers that were under way stopped every partition that grew](1543-layers-under-way-stop-growing-rows.md)
+- 1543: [Layers that were under way stopped every partition that grew](1543-layers-under-way-stop-growing-rows.md) (fixed in part)
 - 1560: [The restore of a salvage told the operator to promote a canary everywhere](1560-salvage-of-a-canary-promotes-it-everywhere.md)
 - 1561: [`export --at` succeeded without the release that was live at that time](1561-export-from-before-a-retired-release-is-empty.md)
 - 1562: [After a relay's restart, a host that had stopped cleanly held up a retirement](1562-stopped-host-holds-up-a-retirement.md)
@@ -740,12 +743,12 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1845: [A Ranker served quantized layers untrained](1845-quantized-layers-served-untrained.md)
 - 1846: [Seven more caches outside the model were served stale](1846-more-caches-outside-the-model.md) (fixed in part)
 - 1900: [A Ranker's first call could raise `SystemError` in another thread](1900-first-call-breaks-a-tuple.md)
-- 1901: [Threads compiled one graph many times, or deadlocked](1901-threads-compile-one-graph-many-times.md)
+- 1901: [Threads compiled one graph many times, or deadlocked](1901-threads-compile-one-graph-many-times.md) (fixed in part)
 - 1902: [A cache in `self` that another thread replaced was taken for a stale one](1902-cache-in-self-taken-for-stale.md)
 - 1925: [A relay on an adopted copy took over the live cluster's hosts](1925-an-adopted-copy-takes-over-live-hosts.md)
 - 1926: [A deleted name joined the live cluster to a restore drill](1926-a-deleted-name-joins-a-drill.md)
-- 1930: [One `set-aside-N` folder could mix two losses](1930-a-folder-mixes-two-losses.md)
-- 1935: [One loss could fill all eight `set-aside-N` folders](1935-one-loss-fills-all-eight-folders.md)
+- 1930: [One `set-aside-N` folder could mix two losses](1930-a-folder-mixes-two-losses.md) (fixed in part)
+- 1935: [One loss could fill all eight `set-aside-N` folders](1935-one-loss-fills-all-eight-folders.md) (fixed in part)
 - 1950: [`libfreshet` raised the limit on descriptors, and so aborted a server that uses `select`](1950-library-raises-the-limit-on-descriptors.md)
 - 1970: [A checkpoint whose layer was taken back removed the relay's log](1970-taken-back-checkpoint-removes-the-log.md)
 - 1971: [A full node freed nothing while it was being sent deletes](1971-deletes-hold-up-their-own-compaction.md)

@@ -28,7 +28,7 @@ type LookupRequest struct {
 	// At most 65,536, whose values come to at most 64 MiB. They may repeat.
 	Ids []uint64 `protobuf:"fixed64,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	// The caller's wall clock, in microseconds since 1970, or 0 for none. It shows a host that its machine has been
-	// frozen. It need not be right: if it jumps ahead, that counts as the age of the rows until the host has caught up.
+	// frozen. A wrong one can cost refusals: if it jumps ahead, that counts as the age of the rows until the host has caught up.
 	CallerTimeUs int64 `protobuf:"fixed64,3,opt,name=caller_time_us,json=callerTimeUs,proto3" json:"caller_time_us,omitempty"`
 	// The DescribeResponse.releases_revision by which the caller chose the table's release, or 0 for none. Without it, or if it is newer than
 	// the host's, the host may have missed a switch. It then answers from a release that it does not know as live only while it is in touch with the origin.

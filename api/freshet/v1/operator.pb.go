@@ -1204,7 +1204,7 @@ type Warning struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if the cluster has several models, and the warning holds for only this one.
 	Model string `protobuf:"bytes,120,opt,name=model,proto3" json:"model,omitempty"`
-	// Stable, for programs. docs/api.md lists the codes.
+	// Stable, for programs. docs/runbook.md lists the codes.
 	Code     string   `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	Severity Severity `protobuf:"varint,2,opt,name=severity,proto3,enum=freshet.v1.Severity" json:"severity,omitempty"`
 	// The region, node or group concerned.

@@ -706,3 +706,16 @@ def test_a_tower_with_other_names_is_refused_before_its_tables_are_opened(publis
     trainer.modules_by_table["tower"] = nn.ModuleDict(dict(zip("abc", trainer.tower, strict=True)))
     trainer.expect_refusal("other names or shapes")
     assert publisher._origin(lambda: True).list_receipts(["exact", "tower"]) == before
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="2102")
+def test_two_embeddings_under_each_others_tables_are_refused(publisher):
+    model, restarted = (nn.ModuleList(nn.Embedding(500, 8) for _ in range(2)) for _ in range(2))
+    optimizer = optim.SGD(model.parameters(), lr=0.1)
+    with freshet.torch.attach(publisher, optimizer, {"first": model[0], "second": model[1]}, other_run="replace"):
+        (model[0](torch.arange(500)) * model[1](torch.arange(500))).sum().backward()
+        optimizer.step()
+        checkpoint = through_a_file(model.state_dict())
+    restarted.load_state_dict(checkpoint)
+    with pytest.raises(ValueError, match=REFUSAL):
+        freshet.torch.attach(publisher, [], {"first": restarted[1], "second": restarted[0]}).close()
