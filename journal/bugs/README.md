@@ -569,6 +569,8 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1311: [Cancelling a large lookup took up to a second](1311-cancel-takes-a-second.md) (fixed in part)
 - 2100: [A generator in a `Ranker`'s model starts over at each refresh](2100-generator-starts-over.md) (open)
 - 2101: [A graph of a `Ranker` keeps its old towers](2101-graph-keeps-old-towers.md) (open)
+- 2103: [A restore into a new cluster brings back a retired first release, empty](2103-retired-release-returns-empty.md) (open)
+- 1326: [The manual contradicted itself in 17 places](1326-the-manual-contradicts-itself.md)
 - 2102: [`attach` takes two embeddings under each other's tables](2102-embeddings-under-each-others-tables.md) (open)
 - 1420: [A C or Go ranker followed a release that had an extra table](1420-c-ranker-follows-an-extra-table.md)
 - 1421: [A restart without a checkpoint replaced the live model, if no trained row was in the sample](1421-trained-rows-outside-the-sample.md)
