@@ -39,6 +39,10 @@ type storedCluster struct {
 	Addresses map[string]string
 	// Rows has what was last acknowledged of each row, by table and id. A deleted row has no value.
 	Rows map[string]map[uint64]client.PublishedRow
+	// History is origin.history, unless zero. RowsAtPoint has the Rows of a restore point within it.
+	History     time.Duration
+	Point       time.Time
+	RowsAtPoint map[string]map[uint64]client.PublishedRow
 }
 
 func eachStoredCluster(t *testing.T, test func(*testing.T, storedCluster)) {
@@ -59,11 +63,14 @@ func unpackStored(t *testing.T, name string) storedCluster {
 	if err := errors.Join(err, json.Unmarshal(expected, &stored), os.CopyFS(stored.folder, archive)); err != nil {
 		t.Fatal(err)
 	}
-	if len(stored.Rows) != 5 {
-		t.Fatalf("the archive describes %d tables", len(stored.Rows))
+	// Every archive has five tables in base, whose names have no release.
+	if ofBase := slices.DeleteFunc(slices.Collect(maps.Keys(stored.Rows)), hasRelease); len(ofBase) != 5 {
+		t.Fatalf("the archive describes %d tables of base", len(ofBase))
 	}
 	return stored
 }
+
+func hasRelease(table string) bool { return strings.Contains(table, "@") }
 
 // plan is for a cluster like the one that wrote the archive.
 func (s storedCluster) plan(t *testing.T) local.Plan {
@@ -74,6 +81,7 @@ func (s storedCluster) plan(t *testing.T) local.Plan {
 	plan := smallest()
 	plan.Settings, _, _ = strings.Cut(string(file), "\norigin:")
 	plan.Dedicated = !bytes.Contains(file, []byte("shard:"))
+	plan.History = s.History
 	return plan
 }
 

@@ -33,6 +33,7 @@ var (
 	rescues   = flag.Bool("rescues", false, "lose publishes twice, and bring them back by an override and a salvage")
 	yields    = flag.Bool("yields", false, "also have a slow writer yield rows to another, which only 4783cbfe does")
 	loads     = flag.Bool("loads", false, "also kill an import into base, complete a release v2, and kill an import into v3")
+	models    = flag.Bool("models", false, "also have a second model, releases in every state, and a history that lasts")
 )
 
 const configText = `cluster: e2e
@@ -59,6 +60,16 @@ links:
   - {from: training, to: europe, budget: 1Gbps}
 `
 
+// history outlasts the archive's use, so that a test can still export a moment of it.
+const history = 15000 * 24 * time.Hour
+
+const secondModel = `models:
+  - name: shop
+    tables:
+      - {name: users, format: fp32, dimension: 4}
+      - {name: tower, format: fp32, dense: true}
+`
+
 var (
 	names     = []string{"origin-1", "origin-2", "origin-3", "europe-relay-1", "europe-relay-2", "europe-host-1"}
 	origins   = names[:3]
@@ -69,6 +80,10 @@ var (
 	ctx       = context.Background()
 	// rows has the last acknowledged state of each row, by table and id.
 	rows = map[string]map[uint64]client.PublishedRow{}
+	// expected becomes expected.json.
+	expected = map[string]any{"Addresses": addresses, "Rows": rows}
+	// trained has the releases that train publishes to. The tables of base have none in their names.
+	trained = []string{"", "shop"}
 )
 
 func main() {
@@ -80,6 +95,10 @@ func main() {
 	if *oldest {
 		config = strings.ReplaceAll(config, ", precision: 0.0078125", "")
 		config = strings.ReplaceAll(config, ", shard: 0/1", "")
+	}
+	if *models {
+		config = strings.Replace(config, "origin:\n", fmt.Sprint(secondModel, "origin:\n  history: ", history, "\n"), 1)
+		expected["History"] = history
 	}
 	must(os.WriteFile("freshet.yaml", []byte(config), 0o600))
 	start(names...)
@@ -96,6 +115,12 @@ func main() {
 	train(1)
 	if *rescues {
 		loseAndRescue(2)
+	}
+	if *models {
+		makeReleases()
+		train(2)
+		awaitRestorePoint()
+		train(1) // so that the checkpoints too have rows that changed after that point
 	}
 	stop(syscall.SIGTERM, names...)
 	start(names...)
@@ -124,9 +149,7 @@ func main() {
 	}
 	stop(syscall.SIGKILL, origins...)
 
-	expected, err := json.Marshal(map[string]any{"Addresses": addresses, "Rows": rows})
-	must(err)
-	must(os.WriteFile("expected.json", expected, 0o600))
+	must(os.WriteFile("expected.json", toJSON(expected), 0o600))
 	var packed bytes.Buffer
 	archive := zip.NewWriter(&packed)
 	must(archive.AddFS(os.DirFS(".")))
@@ -140,6 +163,9 @@ func train(round uint64) {
 	must(err)
 	defer publisher.Close()
 	for _, table := range publisher.Tables() {
+		if _, release, _ := strings.Cut(table.Name, "@"); !slices.Contains(trained, release) {
+			continue
+		}
 		batch := client.Batch{Table: table.Name}
 		if table.Dimension == 0 {
 			batch.IDs = []uint64{round}
@@ -157,17 +183,17 @@ func train(round uint64) {
 			}
 		}
 		publish(publisher, batch)
-	}
-	if *yields {
-		yieldRow(publisher, 100+round)
+		if *yields && strings.HasPrefix(table.Name, "users") {
+			yieldRow(publisher, table, 100+round)
+		}
 	}
 	await(checkHost)
 }
 
 // yieldRow has a slow writer publish a row, while another does so each time that a copy is on its way.
-func yieldRow(fast *client.Publisher, id uint64) {
+func yieldRow(fast *client.Publisher, table client.Table, id uint64) {
 	newValue := func() client.Batch {
-		return client.Batch{Table: "users", IDs: []uint64{id}, Values: client.Encode(nil, fast.Tables()[slices.IndexFunc(fast.Tables(), isUsers)].Format, weights(4))}
+		return client.Batch{Table: table.Name, IDs: []uint64{id}, Values: client.Encode(nil, table.Format, weights(table.Dimension))}
 	}
 	publish(fast, newValue())
 	overtake := func(ctx context.Context, d *grpc.StreamDesc, c *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
@@ -179,12 +205,10 @@ func yieldRow(fast *client.Publisher, id uint64) {
 	defer slow.Close()
 	versions, err := slow.Publish(ctx, newValue())
 	must(err)
-	if versions[0] >= rows["users"][id].Version {
+	if versions[0] >= rows[table.Name][id].Version {
 		log.Fatal("the slow writer has not yielded its row")
 	}
 }
-
-func isUsers(table client.Table) bool { return table.Name == "users" }
 
 // overtakenStream calls a function before each request with rows leaves.
 type overtakenStream struct {
@@ -229,6 +253,9 @@ func checkHost() error {
 	}
 	defer connection.Close()
 	for table, byID := range rows {
+		if strings.HasSuffix(table, "@v3") { // it is still loading
+			continue
+		}
 		for id, want := range byID {
 			got, err := connection.Lookup(ctx, table, []uint64{id})
 			if err != nil {
@@ -275,6 +302,59 @@ func killImport(flags ...string) {
 	if importing.Wait(); importing.ProcessState.Exited() {
 		log.Panic("the import ended before it was killed")
 	}
+}
+
+// makeReleases leaves base live beside a retired v1, a complete v2 and a loading v3. The model shop switches to shop2.
+func makeReleases() {
+	must(command("release", "complete", "base"))
+	must(command("release", "complete", "shop"))
+	for _, release := range []string{"v1", "v2", "v3"} {
+		must(command("release", "create", release, "--without", "items", "--without", "words", "--without", "ads"))
+		fill(release)
+	}
+	must(command("release", "create", "shop2", "--model", "shop"))
+	fill("shop2")
+	for _, release := range []string{"v1", "v2", "shop2"} {
+		must(command("release", "complete", release))
+	}
+	await(func() error { return command("release", "promote", "shop2") })
+	trained = []string{"", "shop2"}
+	await(func() error { return command("release", "retire", "v1") })
+	delete(rows, "users@v1")
+	delete(rows, "tower@v1")
+	time.Sleep(2 * time.Second) // until every origin node has heard
+}
+
+// fill imports eight users and a layer into a release.
+func fill(release string) {
+	header := `{"users.weight":{"dtype":"F32","shape":[8,4],"data_offsets":[0,128]},"tower.0":{"dtype":"F32","shape":[50],"data_offsets":[128,328]}}`
+	values := client.Encode(nil, client.FP32, weights(82))
+	must(os.WriteFile("model.safetensors", slices.Concat(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), []byte(header), values), 0o600))
+	must(command("import", "model.safetensors", "--release", release))
+	origin, err := client.DialOrigin(ctx, []string{addresses["origin-1"]})
+	must(err)
+	defer origin.Close()
+	for table, wanted := range map[string][][]byte{"users@" + release: slices.Collect(slices.Chunk(values[:128], 16)), "tower@" + release: {values[128:]}} {
+		rows[table] = map[uint64]client.PublishedRow{}
+		for id, value := range wanted {
+			got, err := origin.Read(ctx, table, []uint64{uint64(id)})
+			must(err)
+			rows[table][uint64(id)] = client.PublishedRow{Version: got[0].Version, Value: value}
+		}
+	}
+}
+
+// awaitRestorePoint notes the next whole minute, and the rows of that moment.
+func awaitRestorePoint() {
+	point := time.Now().Add(time.Second).Truncate(time.Minute).Add(time.Minute)
+	time.Sleep(time.Until(point) + time.Second)
+	expected["Point"], expected["RowsAtPoint"] = point.UTC(), toJSON(rows)
+}
+
+func toJSON(value any) json.RawMessage {
+	text, err := json.Marshal(value)
+	must(err)
+	return text
 }
 
 func readVersions() {

@@ -13,6 +13,7 @@
 #   ./make.sh cce6a6c3 cce6a6c3         -port 9911
 #   ./make.sh cce6a6c3 cce6a6c3-loads   -port 9901 -loads
 #   ./make.sh 4783cbfe 4783cbfe-yields  -port 9891 -yields
+#   ./make.sh 4783cbfe 4783cbfe-models  -port 9881 -yields -models
 set -eu
 commit=$1 name=$2
 shift 2
