@@ -48,3 +48,36 @@ func TestADeadMirrorIsMissedAfterARestartAndAFullOriginDoesNotWaitForIt(t *testi
 		return err
 	})
 }
+
+func TestAMirrorWhoseCloseWasAnsweredIsNotMissedAfterARestart(t *testing.T) {
+	c := start(t, withUserLimits("ttl: 4s, max_expiry_share: 1"))
+	var nodes []freshetv1.WriterServiceClient
+	for _, origin := range c.Origins {
+		nodes = append(nodes, freshetv1.NewWriterServiceClient(c.dial(origin.Address)))
+	}
+	report := func(writer string, tables ...string) (failures error) {
+		for _, node := range nodes {
+			_, err := node.ReportMirror(c.ctx, &freshetv1.ReportMirrorRequest{Writer: writer, Epoch: 1, Tables: tables})
+			failures = errors.Join(failures, err)
+		}
+		return failures
+	}
+	defer c.inBackground(func() error { report("survivor", "users"); return nil })() // a node may be down
+	stopReporting := c.inBackground(func() error { return errors.Join(report("closed", "users"), report("victim", "users")) })
+	publisher := c.publisher("trainer")
+	stopTraining := c.inBackground(func() error {
+		_, err := publisher.Publish(c.ctx, usersOfNorm(0, 1, 1))
+		return err
+	})
+	c.awaitExpiry(func(e *freshetv1.ExpiryStatus) bool { return e.GetTrained().GetSeconds() >= 1 })
+	stopTraining()
+	stopReporting()
+	c.await(func() error { return report("closed") })
+	for _, origin := range c.Origins {
+		origin.Kill()
+	}
+	for _, origin := range c.Origins {
+		c.must(origin.Start())
+	}
+	c.awaitStatus(`users: the clock of its ttl is stopped .* 1 of its mirrors .*"victim"`)
+}

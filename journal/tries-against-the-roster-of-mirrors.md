@@ -10,8 +10,8 @@ A model that had not written [the fix of bug 1250](bugs/1250-expired-rows-and-re
 | One worker ended by SIGTERM, or replaced under a new name | The clock stopped, with a warning, as documented. |
 | A dead mirror's peer paused, after a newcomer had joined | **The row expired:** [1995](bugs/1995-a-peers-pause-forgets-a-dead-mirror.md), fixed. |
 | A dead mirror's only peer restarted under its own name | The row expired, as the known issues say. It now has `TestADeadMirrorIsStillMissingAfterItsPeerRestarts`, which is expected to fail. |
-| Closes as the leader stops | **The clock stopped:** [1996](bugs/1996-a-close-is-lost-with-its-leader.md), open. |
-| A flush, and an end with no close | **The clock stopped:** [1997](bugs/1997-a-trainer-that-ends-well-stops-the-clock.md), open. |
+| Closes as the leader stops | **The clock stopped:** [1996](bugs/1996-a-close-is-lost-with-its-leader.md), since fixed. |
+| A flush, and an end with no close | **The clock stopped:** [1997](bugs/1997-a-trainer-that-ends-well-stops-the-clock.md), since fixed in part. |
 
 No row expired before its `ttl`. A stopped clock gained 3 s when group 0 lost its leader.
 

@@ -758,8 +758,8 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1961: [An ordinary table of sines from another device is refused](1961-wide-table-of-sines-refused.md) (open)
 - 1962: [Loading a tower's own statistics let it reset the live ones](1962-own-state-dict-counts-as-a-load.md)
 - 1995: [A pause of its peer made the origin forget a dead mirror](1995-a-peers-pause-forgets-a-dead-mirror.md)
-- 1996: [A mirror that closes just before an election stops its table's clock](1996-a-close-is-lost-with-its-leader.md) (open)
-- 1997: [A trainer that flushes and ends, with no close of its mirror, stops its table's clock](1997-a-trainer-that-ends-well-stops-the-clock.md) (open)
+- 1996: [A mirror that closes just before an election stops its table's clock](1996-a-close-is-lost-with-its-leader.md)
+- 1997: [A trainer that flushes and ends, with no close of its mirror, stops its table's clock](1997-a-trainer-that-ends-well-stops-the-clock.md) (fixed in part)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

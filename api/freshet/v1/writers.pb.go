@@ -86,7 +86,8 @@ type ReportMirrorRequest struct {
 	// The mirror has been closed with everything published, and will report no more.
 	Closed bool `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
 	// The full names of the tables that it trains. If its reports stop while those of another such mirror go on, the clocks of
-	// their ttls stop. So a mirror that ends on purpose sends a last report with none. Of ranks that stop together, one lists them.
+	// their ttls stop. So a mirror that ends on purpose sends a last report with none, and repeats it while that fails with
+	// UNAVAILABLE. Of ranks that stop together, one lists them.
 	Tables        []string `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

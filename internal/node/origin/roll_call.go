@@ -68,6 +68,16 @@ func (e *expirer) reportsByTable(clocks map[row.Table]expiry.Clock) map[row.Tabl
 	return reports
 }
 
+// isOnARoster goes by the entries of group 0 that this node has applied.
+func (o *origin) isOnARoster(writer string, epoch uint64) bool {
+	for _, logged := range o.ledgers[0].ExpiryClocks() {
+		if slices.ContainsFunc(logged.Roster.Mirrors, func(m expiry.Mirror) bool { return m.Writer == writer && m.Epoch == epoch }) {
+			return true
+		}
+	}
+	return false
+}
+
 // missingMirrors returns a table's, if this node leads group 0.
 func (e *expirer) missingMirrors(table row.Table) []string {
 	if _, leads := (*e.origin.terms.Load())[0]; !leads {

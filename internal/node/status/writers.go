@@ -27,6 +27,8 @@ const (
 // Its zero value is ready, and it is safe for concurrent use.
 type Writers struct {
 	freshetv1.UnimplementedWriterServiceServer
+	// IsOnARoster, if set, says whether a table's ttl would wait for a writer's mirror.
+	IsOnARoster func(writer string, epoch uint64) bool
 
 	mu     sync.Mutex
 	byName map[string]*list.Element
@@ -91,6 +93,10 @@ func (w *Writers) ReportMirror(_ context.Context, request *freshetv1.ReportMirro
 		return nil, grpcstatus.Errorf(codes.InvalidArgument, "writer: give a name of 1 to %d bytes", maxWriterName)
 	}
 	w.noteReport(clock.Now(), request)
+	// Only the log outlives this leader, so a mirror repeats its last report until the log has it.
+	if len(request.Tables) == 0 && w.IsOnARoster != nil && w.IsOnARoster(request.Writer, request.Epoch) {
+		return nil, grpcstatus.Error(codes.Unavailable, "the end of this mirror has not been logged yet: report it again")
+	}
 	return &freshetv1.ReportMirrorResponse{}, nil
 }
 

@@ -162,17 +162,6 @@ func TestADeadMirrorIsStillMissingAfterItsPeerRestarts(t *testing.T) {
 	j.expect(2, "dead")
 }
 
-func TestAMirrorThatClosedJustBeforeAnElectionIsNotMissing(t *testing.T) {
-	if knownbug.StillFails(t, `\["closed"\] are missing`) {
-		return
-	}
-	j := newJob(t, "closed", "peer")
-	delete(j.running, "closed")
-	j.reports["closed"] = Report{Epoch: 1, At: j.now}
-	j.changeLeader()
-	j.expect(1)
-}
-
 func TestANewcomerThatJoinsUnderANewLeaderMakesNobodyForgotten(t *testing.T) {
 	j := newJob(t, "a", "dead")
 	j.changeLeader()

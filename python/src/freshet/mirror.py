@@ -32,6 +32,7 @@ from freshet.exit_status import failing_the_program_if_ignored
 from freshet.first_publish import Share
 from freshet.interrupts import in_signal_handler
 from freshet.lag import earliest
+from freshet.lag_reporter import Reported
 from freshet.leaving import is_a_chosen_exit, is_request_to_stop, left_out, why_the_program_ends
 from freshet.owner import Owner
 from freshet.proofs import ANY_SIZE, Proofs
@@ -188,13 +189,15 @@ class Mirror:
         self._tables = {table.name: table for table in share.tables}  # Any rank may mark any of them.
         self._publisher = publisher
         self._is_sharded = share.ranks > 1
-        #: The tables whose ttls should wait for it if it dies. Ranks stop together, so the first stands for all.
-        self._trained = [table.name for table in share.tables if not table.dense and share.rank == 0]
         self._proofs = Proofs(
             publisher._origin, [each.lineage for each in embeddings] + [each.lineage for each in towers]
         )
         queues = list(self._embeddings.values()), list(self._towers.values())
         self._sender = Sender(publisher, *queues, share, self._proofs, options)
+        # The ttls of these should wait for it if it dies. Ranks stop together, so the first stands for all.
+        trained = [table.name for table in share.tables if not table.dense and share.rank == 0]
+        self._reported = Reported(self._sender.behind, trained, lambda: self._is_flushed)
+        self._is_flushed = False
         self._hooks = contextlib.ExitStack()
         self._swept = dict.fromkeys(embeddings, time.monotonic())  # up to when each has had its share of the sweep
         self._backlog_due = -math.inf
@@ -270,6 +273,7 @@ class Mirror:
             source.mark_all()
         if self._sender.closed.is_set():
             return
+        self._is_flushed = False
         self._declare_edits(table)
         if self._is_mid_update() or in_signal_handler():
             self._note_change()
@@ -297,6 +301,7 @@ class Mirror:
         with failing_the_program_if_ignored(self._number):
             if not self._flush(timeout, None):
                 raise left_out(None)
+        self._is_flushed = True
 
     def close(self, timeout: float | None = 60) -> None:
         """Flushes, and lets go of the model even if that fails. The publisher stays open.
@@ -382,7 +387,7 @@ class Mirror:
             self._assemble()
             self._join_runs()
             sender.thread.start()
-            self._lag_reporter.add(sender.behind, self._trained)
+            self._lag_reporter.add(self._reported)
             copied = self._copy_everything(self._until_stalled())
             sender.note_all_marked()
             compared = sender.ask_for_round()
@@ -446,7 +451,7 @@ class Mirror:
         finally:
             self._sender.stop(linger)
             finished = self._complete or self._finished
-            self._lag_reporter.remove(self._sender.behind, all_published=self._complete, finished=finished)
+            self._lag_reporter.remove(self._reported, all_published=self._complete, finished=finished)
 
     def _check(self) -> None:
         self._owner.check("mirror")
@@ -562,6 +567,7 @@ class Mirror:
     # Copying.
 
     def _note_change(self) -> None:
+        self._is_flushed = False
         self._proofs.note_change()
         self._device.note_work()
         self._sender.note_change()

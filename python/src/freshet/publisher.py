@@ -3,6 +3,7 @@
 import contextlib
 import math
 import secrets
+import sys
 import threading
 import time
 from collections.abc import Callable, Sequence
@@ -25,6 +26,7 @@ from freshet.interrupts import close_or_abandon
 from freshet.lag_reporter import LagReporter
 from freshet.lane import Answer, Part, seconds_until
 from freshet.leaders import Leaders
+from freshet.leaving import is_a_chosen_exit, why_the_program_ends
 from freshet.node import ClusterPin, Node, SilentError, describe, shuffled
 from freshet.order import Passage, Place
 from freshet.origin import OriginReader
@@ -121,6 +123,8 @@ class Publisher:
                 lane.stop_sending()
             for lane in self._lanes:
                 lane.settle_all()
+            if (leaving := sys.exception() or why_the_program_ends()) is None or is_a_chosen_exit(leaving):
+                self._lag_reporter.finish_flushed()
         finally:
             close_or_abandon(self._close)
 

@@ -1,9 +1,12 @@
 """A table's ttl waits for a mirror that has died beside others, and for no other."""
 
 import contextlib
+import json
 import re
 import subprocess
+import sys
 
+import grpc
 import numpy as np
 import pytest
 import torch
@@ -12,13 +15,14 @@ from torch import nn, optim
 import freshet.torch
 from freshet import Publisher
 from freshet.local import Cluster
+from freshet.node import Node
 
 TABLE = {"format": "fp32", "dimension": 4, "ttl": "6s", "max_expiry_share": 1}
 
 
 @pytest.fixture(scope="module")
 def cluster():
-    tables = [TABLE | {"name": name} for name in ("died", "closed", "restarted", "yardstick", "flushed")]
+    tables = [TABLE | {"name": name} for name in ("died", "closed", "restarted", "yardstick", "flushed", "ended")]
     with Cluster(tables) as cluster:
         yield cluster
 
@@ -83,7 +87,6 @@ def test_only_the_rows_of_a_mirror_that_died_beside_another_are_kept(cluster, re
         train_until(lambda: not has("died"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a mirror's close says that it has ended on purpose")
 def test_a_trainer_that_flushes_and_ends_stops_no_clock(cluster, reader, eventually):
     def is_missed():
         return "flusher" in run(cluster, "expire", "flushed")
@@ -97,3 +100,55 @@ def test_a_trainer_that_flushes_and_ends_stops_no_clock(cluster, reader, eventua
             ending.publisher.close()
         eventually(lambda: survivor.train() or is_missed() or not reader.lookup("flushed", [1]).found[0])
         assert not is_missed()
+
+
+def is_closed(cluster, writer):
+    status = subprocess.run(["freshet", "status", "--json", "--config", cluster.config], capture_output=True).stdout
+    [mirror] = [each.get("mirror", {}) for each in json.loads(status)["writers"] if each["name"] == writer]
+    return mirror.get("state") == "MIRROR_STATE_CLOSED"
+
+
+@pytest.mark.parametrize("end", ["exit", "error", "handled error", "step", "mark"])
+def test_closing_its_publisher_ends_a_mirror_only_on_purpose_and_after_a_flush(cluster, end):
+    with crashing() as stack:
+        worker = Worker(stack, cluster, end, 1, ["ended"])
+        worker.mirror.flush()
+        with contextlib.suppress(SystemExit, KeyError), worker.publisher:
+            try:
+                if "error" in end:
+                    raise KeyError
+            except KeyError:
+                if end == "handled error":
+                    sys.exit(1)
+                raise
+            if end == "step":
+                worker.train()
+            elif end == "mark":
+                worker.mirror.mark("ended")
+            sys.exit()
+        assert is_closed(cluster, end) == (end == "exit")
+
+
+def test_a_last_report_is_repeated_until_a_leader_accepts_it(cluster, monkeypatch):
+    report, losses = Node.report_mirror, iter(range(2))
+
+    def lose_some(node, request, timeout):
+        if request.closed and next(losses, None) is not None:
+            raise grpc.FutureCancelledError
+        return report(node, request, timeout)
+
+    monkeypatch.setattr(Node, "report_mirror", lose_some)
+    with contextlib.ExitStack() as stack:
+        Worker(stack, cluster, "unlucky", 1, ["ended"])
+    assert is_closed(cluster, "unlucky")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="1997: Python does not tell atexit why a program ends")
+def test_a_trainer_that_flushes_and_closes_nothing_has_ended_on_purpose(cluster):
+    """It stands in for the mirror, since PyTorch takes long to import."""
+    program = f"""import freshet.lag_reporter
+publisher = freshet.Publisher({cluster.origin_addresses!r}, "careless")
+publisher._lag_reporter.add(freshet.lag_reporter.Reported(float, ["ended"], is_flushed=lambda: True))
+publisher.publish("ended", [1], [[0.5] * 4])"""
+    subprocess.run([sys.executable, "-c", program], check=True)
+    assert is_closed(cluster, "careless")
