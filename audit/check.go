@@ -44,6 +44,7 @@ var promises = map[string]string{
 	"partial":    "P23",
 	"outage":     "as named",
 	"hang":       "as named",
+	"status":     "P49",
 	"crash":      "P44",
 	"not-tested": "none: the run checked too little to count",
 }
@@ -58,6 +59,7 @@ type findings struct {
 	facts  [][]fact  // By row, in order of version.
 
 	sighted map[Seen]bool // The values that answers had.
+	ages    map[hostCell][]sweptAge
 
 	acknowledged, checked int
 	putBacks              int // Versions that only a put-back explains.
@@ -70,7 +72,7 @@ type findings struct {
 }
 
 func check(r *Record) *findings {
-	v := &findings{Record: r, breaches: map[string][]string{}, counts: map[string]int{}}
+	v := &findings{Record: r, breaches: map[string][]string{}, counts: map[string]int{}, ages: map[hostCell][]sweptAge{}}
 	slices.SortStableFunc(r.Answers, func(a, b Answer) int { return cmp.Compare(a.Sent, b.Sent) })
 	v.learnFromWriters()
 	v.noteSightings()
@@ -90,6 +92,7 @@ func check(r *Record) *findings {
 	v.checkPaces()
 	v.checkFailover()
 	v.checkCalms()
+	v.checkStatus()
 	for _, w := range r.Waits {
 		if w.Missing != "" {
 			v.breach("hang", "%s: from %s, waited %s in vain for: %s. %.400s", w.Promise, seconds(w.From), seconds(w.To-w.From), w.What, w.Missing)
@@ -130,6 +133,7 @@ func (v *findings) print(w io.Writer) (status int) {
 		v.acknowledged, len(v.Repeats), count(v.Batches, func(b *Batch) bool { return b.Fenced }), v.checked, len(v.Answers))
 	fmt.Fprintf(w, "stalest %s of %v; fullest window %.1f%% (%s); the Reader failed %d of %d lookups%s; the audit ran at worst %s late\n",
 		seconds(v.stalest), v.Bound, 100*v.fullest, v.fullestLink, len(v.Failures), v.Lookups, v.outages(), seconds(v.Lateness))
+	fmt.Fprintf(w, "status said %d times that all was well\n", len(v.AllWell))
 	if len(v.Paces) > 0 {
 		fmt.Fprintf(w, "the link ran at most %s ahead of its pace, of %v\n", seconds(v.furthestAhead), mostAhead)
 	}

@@ -457,6 +457,9 @@ func (v *findings) checkAnswer(a *Answer, h *view, s Seen, lacks fact) {
 	if highest := h.highest[s.Row]; s.Version < highest.Version && !v.Hosts[a.Host].Amnesiac {
 		v.breach("forward", "%s answered %v for %s at %s, after %v at %s", host, s, v.name(s.Row), seconds(a.Sent), highest, seconds(h.when[s.Row]))
 	}
+	if a.Kind == sweep {
+		v.noteAge(a, max(age, 0))
+	}
 	if a.Sent < v.BoundSince {
 		return
 	}

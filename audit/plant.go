@@ -142,6 +142,19 @@ var plants = []plant{
 		r.Failures = append(r.Failures, Failure{Region: sites[1], Sent: 1, Got: 2})
 	}},
 	{"outage", "a slow publish in a calm", func(r *Record, t *findings) { r.Calms = append(r.Calms, Calm{Span: Span{0, never}}) }},
+	{"status", `"All is well." while a region fails its lookups`, func(r *Record, t *findings) {
+		at := allWellLater(r)
+		failLookups(r, sites[1], Span{at - longestSilence, at})
+	}},
+	{"status", "the same while a publish waits", func(r *Record, t *findings) {
+		at := allWellLater(r)
+		r.Batches = append(r.Batches, &Batch{Writer: "ghost", Rows: []int32{hotRow(t)}, Hashes: []uint64{1}, Sent: at - longestSilence, Done: at + time.Second})
+	}},
+	{"status", "the same while the only host that answers is past the target", func(r *Record, t *findings) {
+		facts := t.facts[hotRow(t)]
+		answer(r, aHost, allWellLater(r), facts[len(facts)-2].Seen)
+		r.Answers[len(r.Answers)-1].Kind = sweep
+	}},
 	{"hang", "a wait that ran out", func(r *Record, t *findings) { r.Waits[0].Missing = "planted" }},
 	{"checksum", "a wrong checksum from a sound node", func(r *Record, t *findings) { r.Mismatches = append(r.Mismatches, Mismatch{Node: "planted"}) }},
 	{"mixed", "a row of the base release in a request for another", func(r *Record, t *findings) {
@@ -249,6 +262,20 @@ func leaveOut(r *Record, length time.Duration, denials []Denial) {
 	}
 	for at := from; at <= from+length; at += 50 * time.Millisecond {
 		r.Failures = append(r.Failures, Failure{r.Hosts[aHost].Region, at, at, []int{0, 1}, "planted", denials, true})
+	}
+}
+
+// allWellLater has status say that all is well long after the run, and returns when.
+func allWellLater(r *Record) moment {
+	at := r.Settled + time.Hour
+	r.AllWell = append(r.AllWell, Span{at, at})
+	return at
+}
+
+// failLookups has a region's Reader fail once a second.
+func failLookups(r *Record, region string, span Span) {
+	for at := span.From; at <= span.To; at += time.Second {
+		r.Failures = append(r.Failures, Failure{Region: region, Sent: at, Got: at, Err: "planted"})
 	}
 }
 

@@ -102,7 +102,7 @@ func (r *run) begin() {
 	l := r.layout
 	shell("mount -t proc proc /proc; mkdir %s; mount -t tmpfs scratch %[1]s", r.scratch)
 	r.net = newNetwork()
-	r.record = Record{Bound: l.bound, Groups: l.groups, Rows: r.model.rows, Hosts: []Host{origin: {Name: "the origin"}}, Faults: map[string]int{}}
+	r.record = Record{Target: l.target, Bound: l.bound, Groups: l.groups, Rows: r.model.rows, Hosts: []Host{origin: {Name: "the origin"}}, Faults: map[string]int{}}
 	if l.boundOff {
 		r.record.Bound = 24 * time.Hour
 	}

@@ -578,10 +578,14 @@ func (r *run) status() *freshetv1.StatusResponse {
 	return response
 }
 
-// watchStatus logs what the cluster says of itself. No check rests on this log.
+// watchStatus logs what the cluster says of itself. Of that, only when it said that all was well is checked.
 func (r *run) watchStatus() {
 	for sleep(r.ctx, 3*time.Second) {
+		sent := r.now()
 		s, text := r.status(), "status:"
+		if call := (Span{sent, r.now()}); s != nil && len(s.Warnings) == 0 {
+			r.update(func(record *Record) { record.AllWell = append(record.AllWell, call) })
+		}
 		for _, g := range s.GetGroups() {
 			text += " " + strings.TrimPrefix(g.Leader, "origin") + ","
 		}

@@ -16,7 +16,7 @@ const never = moment(1 << 62)
 
 // A Record is all that the checkers know. Rows are numbered across the tables.
 type Record struct {
-	Bound time.Duration
+	Target, Bound time.Duration
 	// BoundSince is when the bound came into force, if it was off before.
 	BoundSince moment
 	Groups     int
@@ -53,6 +53,7 @@ type Record struct {
 	Overrides      []moment // When each `freshet override` returned, or each `freshet resume` that may have raised the versions.
 	Resumes        []moment // Those of them that were a resume.
 	FurtherResumes []FurtherResume
+	AllWell        []Span // The calls of status that gave no warning.
 	Calms          []Calm
 	Waits          []Wait
 	Crashes        []string
