@@ -117,6 +117,33 @@ func TestAlertsFollowTheFaultsOfARealCluster(t *testing.T) {
 	p.awaitLabel(`ALERTS{site!="europe"}`, "alertname", "FreshetNodeTrouble", "FreshetNodeDown", "FreshetNoLeader", "FreshetMemberWaiting")
 }
 
+// No node that is left in the region, nor in the origin, holds any of what has died.
+func TestAlertsNeedNoMetricFromAShardOrAGroupThatHasDied(t *testing.T) {
+	plan := smallest()
+	plan.Origins, plan.Shards, plan.Settings = 4, 2, strings.Replace(settings, "groups: 3", "groups: 1", 1)
+	c := start(t, plan)
+	p := c.prometheus()
+	const critical = `ALERTS{severity="critical"}`
+	p.awaitLabel(`freshet_critical_warnings == 0`, "code", "no_leader")
+	p.awaitLabel(critical, "alertname")
+
+	for _, node := range c.Serving("europe") {
+		if node.Shard.Index == 1 {
+			node.Kill()
+		}
+	}
+	p.awaitLabel(`ALERTS{severity="critical", code="shard_silent"}`, "region", "europe")
+
+	members := c.status().Groups[0].Members
+	for _, node := range c.Origins {
+		if slices.Contains(members, node.Name) {
+			node.Kill()
+		}
+	}
+	p.awaitLabel(`count(up{job="freshet-origin"} == 1) == 1`, "none", "")
+	p.awaitLabel(critical, "alertname", "FreshetNoLeader")
+}
+
 func TestAlertsEachHaveATestAndARunbookEntry(t *testing.T) {
 	c := cluster{t: t}
 	tests, runbook := c.read(deployed+"/alerts_test.yaml"), c.read("../docs/runbook.md")

@@ -83,6 +83,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One rule for a restarted copy](one-rule-for-a-restart.md)
 - [Status that does not grow with the hosts, and spends no budget when asked](status-without-crossing-the-link.md)
 - [The activity of each table](activity-of-each-table.md)
+- [Status and the alerts judge by what clients get](status-judges-by-outcomes.md)
 - [The status page runs beside the cluster](the-status-page.md)
 - [Showing the error of rounding without the true weights](showing-the-rounding-error.md)
 - [Alerts that a region can raise alone](alerts.md)

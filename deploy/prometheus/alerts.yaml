@@ -76,10 +76,12 @@ groups:
           summary: "{{ $labels.instance }} does not hear {{ $value }} of the regions that other origin nodes hear."
           runbook: docs/runbook.md#freshetorigincutoff
 
-      # The second part is for an origin that is wholly down, and so exports nothing. The third is for one whose targets have gone too.
+      # The second part is for a group whose members are all down, and so export nothing. The third is for an origin
+      # that is wholly down, and the fourth for one whose targets have gone too.
       - alert: FreshetNoLeader
         expr: |
           count by (site) (max by (site, group) (freshet_group_leading) == 0)
+          or (max by (site) (freshet_groups) unless max by (site) (freshet_groups) <= count by (site) (max by (site, group) (freshet_group_leading)))
           or max by (site) (up{job="freshet-origin"}) == 0
           or (max by (site) (max_over_time(up{job="freshet-origin"}[1d])) unless max by (site) (up{job="freshet-origin"}))
         for: 30s
@@ -87,6 +89,23 @@ groups:
         annotations:
           summary: "A Raft group has no leader. Its rows cannot be published, and every region is ageing."
           runbook: docs/runbook.md#freshetnoleader
+
+      # Every critical warning of status, but for those that another rule of the origin's site always follows.
+      - alert: FreshetStatusCritical
+        expr: max by (site, code, region) (freshet_critical_warnings{code!~"no_leader|region_silent|members_differ|publish_refused"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Status warns of {{ $labels.code }}{{ with $labels.region }} in {{ . }}{{ end }}. Lookups or publishes have stopped, or soon will."
+          runbook: docs/runbook.md#freshetstatuscritical
+
+      - alert: FreshetRefusing
+        expr: max by (site, what) (freshet_refusing) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ if eq $labels.what "table" }}Hosts refuse a table whose first load has stopped.{{ else }}The origin has no room for new ids.{{ end }}'
+          runbook: docs/runbook.md#freshetrefusing
 
       - alert: FreshetColdStartWaiting
         expr: count by (site) (freshet_group_unwitnessed == 1 and freshet_group_leading == 1)
@@ -188,7 +207,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "A node in {{ $labels.site }} will have no memory for more rows in {{ $value | humanizeDuration }}."
+          summary: "A node in {{ $labels.site }} {{ if lt $value 21600.0 }}will have no memory for more rows in {{ $value | humanizeDuration }}{{ else }}has memory for under 5% more rows{{ end }}."
           runbook: docs/runbook.md#freshetmemoryrunningout
 
       - alert: FreshetMemoryFull

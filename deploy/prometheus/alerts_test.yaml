@@ -158,6 +158,67 @@ tests:
               summary: "A Raft group has no leader. Its rows cannot be published, and every region is ageing."
               runbook: docs/runbook.md#freshetnoleader
 
+  - name: all members of one group die, and then the others that hold a group
+    interval: 1m
+    input_series:
+      - {series: 'freshet_groups{site="training", instance="o7"}', values: 2x20}
+      - {series: 'freshet_group_leading{site="training", instance="o1", group="0"}', values: 1x5 stale}
+      - {series: 'freshet_group_leading{site="training", instance="o4", group="1"}', values: 1 1 1 stale}
+    alert_rule_test:
+      - {alertname: FreshetNoLeader, eval_time: 2m}
+      - alertname: FreshetNoLeader
+        eval_time: 4m
+        exp_alerts: &leaderless
+          - exp_labels: {severity: critical, site: training}
+            exp_annotations:
+              summary: "A Raft group has no leader. Its rows cannot be published, and every region is ageing."
+              runbook: docs/runbook.md#freshetnoleader
+      - {alertname: FreshetNoLeader, eval_time: 10m, exp_alerts: *leaderless}
+
+  - name: critical warnings page if they last, whichever node leads, and unless they have an alert of their own
+    interval: 1m
+    input_series:
+      - {series: 'freshet_critical_warnings{site="training", instance="o1", code="shard_silent", region="eu"}', values: 1 stale}
+      - {series: 'freshet_critical_warnings{site="training", instance="o2", code="shard_silent", region="eu"}', values: _ 1 1 stale}
+      - {series: 'freshet_critical_warnings{site="training", instance="o2", code="region_silent", region="us"}', values: 1x5}
+    alert_rule_test:
+      - {alertname: FreshetStatusCritical, eval_time: 30s}
+      - alertname: FreshetStatusCritical
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: training, code: shard_silent, region: eu}
+            exp_annotations:
+              summary: "Status warns of shard_silent in eu. Lookups or publishes have stopped, or soon will."
+              runbook: docs/runbook.md#freshetstatuscritical
+      - {alertname: FreshetStatusCritical, eval_time: 4m}
+
+  - name: new ids go on being refused, and a table is for a moment
+    interval: 1m
+    input_series:
+      - {series: 'freshet_refusing{site="training", what="new_ids"}', values: 1x5}
+      - {series: 'freshet_refusing{site="training", what="table"}', values: 0 0 1 1 0 0}
+    alert_rule_test:
+      - alertname: FreshetRefusing
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: training, what: new_ids}
+            exp_annotations:
+              summary: "The origin has no room for new ids."
+              runbook: docs/runbook.md#freshetrefusing
+
+  - name: a steady host is nearly full
+    interval: 1m
+    input_series:
+      - {series: 'freshet_memory_left_seconds{site="eu", job="freshet-host"}', values: 31536000x5}
+    alert_rule_test:
+      - alertname: FreshetMemoryRunningOut
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: eu, job: freshet-host}
+            exp_annotations:
+              summary: "A node in eu has memory for under 5% more rows."
+              runbook: docs/runbook.md#freshetmemoryrunningout
+
   - name: a restarted member comes to lead, waits for a relay, and is resumed
     interval: 1m
     input_series:

@@ -826,8 +826,8 @@ type RegionStatus struct {
 	RelaysUp   uint32 `protobuf:"varint,3,opt,name=relays_up,json=relaysUp,proto3" json:"relays_up,omitempty"`
 	Hosts      uint32 `protobuf:"varint,4,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	HostsReady uint32 `protobuf:"varint,5,opt,name=hosts_ready,json=hostsReady,proto3" json:"hosts_ready,omitempty"`
-	// The region holds every change older than this. Absent if some partition
-	// has no proof of freshness yet.
+	// The region's relays, and each shard's freshest serving host, hold every
+	// change older than this. Absent if some partition has no proof of freshness yet.
 	FrontierAge *durationpb.Duration `protobuf:"bytes,6,opt,name=frontier_age,json=frontierAge,proto3" json:"frontier_age,omitempty"`
 	// The rows that the region's senders know it to lack.
 	BacklogRows uint64 `protobuf:"varint,7,opt,name=backlog_rows,json=backlogRows,proto3" json:"backlog_rows,omitempty"`

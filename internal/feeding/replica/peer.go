@@ -22,9 +22,9 @@ const (
 	// Where that would take over reportsPart of a connection, reports are up to thinReportEvery apart. Status forgets one after 5 s.
 	reportsPart     = 0.05
 	thinReportEvery = 2 * time.Second
-	// MaxHostReport is the size of a host's largest report, which is a few lines of text.
+	// MaxHostReport is the size of a host's largest report, which is a few lines of text and an age for each model.
 	// A relay's has some figures for each copy as well.
-	MaxHostReport        = 4<<10 + reportReleasesBytes
+	MaxHostReport        = 5<<10 + reportReleasesBytes
 	maxRelayReport       = 32<<10 + reportReleasesBytes
 	reportPartitionBytes = 32
 )

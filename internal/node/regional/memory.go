@@ -24,6 +24,8 @@ const (
 	growthSpan, sampleEvery = 10 * time.Minute, 2 * time.Second
 	// A node warns once its room would last less than warnAhead, or is less than warnShare of its rows.
 	warnAhead, warnShare = 6 * time.Hour, 0.05
+	// longestForecast is in seconds. It also stands for a node that has little room, and whose rows do not grow.
+	longestForecast = 365 * 24 * 3600
 	// Layers take turns on a node that has little room. One that has waited for starvedAfter is taken not to fit.
 	starvedAfter = 10 * time.Second
 	// Once one has waited for takeBackAfter, writes that have lasted as long again give up the replaced versions that they hold.
@@ -62,12 +64,15 @@ func (g *growth) forecast(now time.Duration, rows, room float64) outlook {
 		g.samples = g.samples[1:]
 	}
 	first, result := g.samples[0], outlook{room: room, secondsLeft: math.Inf(1)}
+	if room < warnShare*rows {
+		result.secondsLeft = longestForecast
+	}
 	// While the rows could double, growth is more likely a load than a leak.
 	if rows <= first.bytes || now-first.at < sampleEvery || room > rows {
 		return result
 	}
 	if left := room / (rows - first.bytes) * (now - first.at).Seconds(); left < warnAhead.Seconds() || room < warnShare*rows {
-		result.secondsLeft = left
+		result.secondsLeft = min(left, longestForecast)
 	}
 	return result
 }
@@ -91,9 +96,10 @@ func (w *memoryWatch) trouble() error {
 			"and is served until the bound. Raise the memory limit, or add shards", humanize.Bytes(uint64(last.starved)))
 	case last.secondsLeft == 0:
 		return errFull
+	case last.secondsLeft == longestForecast:
+		return fmt.Errorf("has memory for only %s more of rows: raise the memory limit, or add shards", humanize.Bytes(uint64(last.room)))
 	case !math.IsInf(last.secondsLeft, 1):
-		const year = 365 * 24 * 3600 // so that a Duration holds it
-		left := time.Duration(min(math.Ceil(last.secondsLeft), year)) * time.Second
+		left := time.Duration(math.Ceil(last.secondsLeft)) * time.Second
 		return fmt.Errorf("has memory for only %s more of rows, which at their pace will last %v: raise the memory limit, or add shards",
 			humanize.Bytes(uint64(last.room)), left)
 	}

@@ -9,8 +9,10 @@ import (
 func TestANodeWarnsWellBeforeItsRowsFillItsMemory(t *testing.T) {
 	const hour, never = 3600.0, -1
 	for name, c := range map[string]struct{ rows, room, perHour, left float64 }{
-		"rows that do not grow":         {rows: 125e9, room: 1e9, left: never},
-		"rows that shrink":              {rows: 125e9, room: 1e9, perHour: -1e9, left: never},
+		"rows that do not grow":         {rows: 125e9, room: 7e9, left: never},
+		"rows that shrink":              {rows: 125e9, room: 7e9, perHour: -1e9, left: never},
+		"steady rows, near the end":     {rows: 125e9, room: 1e9, left: longestForecast},
+		"shrinking rows, near the end":  {rows: 125e9, room: 1e9, perHour: -1e9, left: longestForecast},
 		"a day of room":                 {rows: 125e9, room: 24e9, perHour: 1e9, left: never},
 		"five hours of room":            {rows: 125e9, room: 20e9, perHour: 4e9, left: 5 * hour},
 		"slow growth, near the end":     {rows: 125e9, room: 5e9, perHour: 0.05e9, left: 100 * hour},

@@ -42,10 +42,17 @@ func WrongFolderGauge(wrong func() bool) prometheus.Collector {
 		nil, func() float64 { return oneIf(wrong()) })
 }
 
-// Gauges returns whether the origin node's folder is wrong and, for each region, how many of its relays it hears.
+// RefusalGauge is for something that the cluster refuses its clients, though every node is up.
+func RefusalGauge(what string, isRefused func() bool) prometheus.Collector {
+	return gaugeOf("refusing", "1 while the origin refuses a trainer's new_ids, or hosts refuse a live table whose first load has stopped.",
+		prometheus.Labels{"what": what}, func() float64 { return oneIf(isRefused()) })
+}
+
+// Gauges returns how many of each region's relays the origin node hears, whether its folder is wrong, and what shows other nodes to be missing.
 func (o *Origin) Gauges() []prometheus.Collector {
 	behind := func(g *report.Group) bool { return len(g.RelaysAhead) > 0 }
-	return []prometheus.Collector{relaysHeard{o}, WrongFolderGauge(func() bool {
+	groups := gaugeOf("groups", "How many Raft groups the cluster has.", nil, func() float64 { return float64(o.options.Config().Groups) })
+	return []prometheus.Collector{relaysHeard{o}, criticalWarnings{o}, groups, WrongFolderGauge(func() bool {
 		return o.node.Exchange.Cluster.Trouble() != nil || slices.ContainsFunc(o.options.Groups(), behind)
 	})}
 }

@@ -16,6 +16,8 @@ type holding struct {
 	age    int32
 	rows   uint64
 	served bool
+	// hostAge is that of the freshest host that serves it, or zero.
+	hostAge time.Duration
 }
 
 func newHoldings(partitions int) holdings {
@@ -37,11 +39,17 @@ func (all holdings) add(relay *report.Relay, older int32) {
 			h.age = age
 		}
 		h.rows = max(h.rows, relay.Rows[i])
-		h.served = h.served || relay.Served[i]
+		var hostAge time.Duration
+		if i < len(relay.ServedAges) {
+			hostAge = (time.Duration(relay.ServedAges[i]) + time.Duration(older)) * ageUnit
+		}
+		if relay.Served[i] && (!h.served || hostAge < h.hostAge) {
+			h.served, h.hostAge = true, hostAge
+		}
 	}
 }
 
-// age returns the age of the oldest frontier, or nil if one has no proof.
+// age returns the age of the relays' oldest frontier, or nil if one has no proof.
 func (all holdings) age() *durationpb.Duration {
 	var oldest int32
 	for _, h := range all {
@@ -51,6 +59,19 @@ func (all holdings) age() *durationpb.Duration {
 		oldest = max(oldest, h.age)
 	}
 	return durationpb.New(time.Duration(oldest) * ageUnit)
+}
+
+// ageAtHosts is like age, but takes no partition to be fresher than the freshest host that serves it.
+func (all holdings) ageAtHosts() *durationpb.Duration {
+	atRelays := all.age()
+	if atRelays == nil {
+		return nil
+	}
+	oldest := atRelays.AsDuration()
+	for _, h := range all {
+		oldest = max(oldest, h.hostAge)
+	}
+	return durationpb.New(oldest)
 }
 
 // servedAge returns the age of the stalest partition that is served and within a bound. It is negative if there is none.

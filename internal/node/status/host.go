@@ -23,7 +23,7 @@ func ReportHost(ctx context.Context, node Node, shard partition.Shard, ready fun
 		said := hostReport(shard, ready())
 		said.Trouble, said.Audits = node.trouble(), audits.observe(now, state.Copies)
 		said.Eras, said.Keeping = erasOf(state.Copies), report.Keeping(node.Replica.Keeping())
-		said.UnreadyModels = unreadyModels(state.Copies)
+		said.UnreadyModels, said.Ages = unreadyModels(state.Copies), oldestAges(state.Copies)
 		said.Releases = node.observeReleases(now, state.Copies)
 		lookups.advance(now)
 		said.Lookups = drawLookups(lookups.rates(), mostTablesFromHost, false)
@@ -41,6 +41,16 @@ func hostReport(shard partition.Shard, refusal error) *report.Host {
 		ShardIndex: uint32(shard.Index), ShardCount: uint32(shard.Count), Software: software.Version(),
 		Refusal: textOf(refusal), Cause: causeOf(refusal),
 	}
+}
+
+// oldestAges returns a host's ages. A copy with no proof counts for nothing, since the host then refuses its model.
+func oldestAges(copies []replica.CopyStatus) map[string]int32 {
+	ages := map[string]int32{}
+	for _, held := range copies {
+		model := held.ID.Model.String()
+		ages[model] = max(ages[model], inAgeUnits(held.Age))
+	}
+	return ages
 }
 
 func causeOf(refusal error) freshetv1.UnreadyCause {

@@ -133,21 +133,27 @@ func (r knownHosts) keeping() (highest report.Keeping) {
 	return highest
 }
 
-// served tells for each partition whether some host holds it that is ready for a model.
-func (r knownHosts) served(now time.Duration, partitions int, model partition.Model) []bool {
-	shards := map[partition.Shard]bool{}
+// served has each partition that some host holds which is ready for a model, with the age of the freshest such host.
+func (r knownHosts) served(now time.Duration, partitions int, model partition.Model) map[partition.ID]uint32 {
+	shards := map[partition.Shard]uint32{}
 	for _, m := range r {
 		if !m.lost(now) && serves(m.report, model) {
-			shards[m.shard()] = true
+			keepLowest(shards, m.shard(), uint32(max(m.report.Ages[model.String()], 0)))
 		}
 	}
-	served := make([]bool, partitions)
-	for shard := range shards {
+	served := map[partition.ID]uint32{}
+	for shard, age := range shards {
 		for _, p := range shard.Partitions(partitions) {
-			served[p] = true
+			keepLowest(served, p, age)
 		}
 	}
 	return served
+}
+
+func keepLowest[Key comparable](ages map[Key]uint32, key Key, age uint32) {
+	if old, found := ages[key]; !found || age < old {
+		ages[key] = age
+	}
 }
 
 func newHostCounts() *report.HostCounts {

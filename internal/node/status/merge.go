@@ -124,6 +124,7 @@ func (m *merger) addOrigins() {
 
 func (m *merger) addGroup(number uint32) {
 	group := &freshetv1.GroupStatus{Group: number}
+	var members []*report.Group
 	var waiting, behind []string
 	var unreached string // a leader that has not reported, but that a member follows
 	for _, node := range m.cluster.Origin.Nodes {
@@ -136,6 +137,7 @@ func (m *merger) addGroup(number uint32) {
 			if member.Seatless {
 				continue
 			}
+			members = append(members, member)
 			if member.Leading {
 				group.Leader, behind = node.Name, member.Behind
 			}
@@ -152,6 +154,7 @@ func (m *merger) addGroup(number uint32) {
 	group.Leader = cmp.Or(group.Leader, unreached)
 	m.status.Groups = append(m.status.Groups, group)
 	m.warnOfGroup(group, waiting, behind)
+	m.warnOfPublishes(group, members)
 }
 
 // parts returns what each sender of a site says of its link to another.
@@ -188,7 +191,7 @@ func (m *merger) addRegion(configured config.Region) {
 		addUnready(region, &report.HostCounts{Lost: missed})
 	}
 	region.HostsReady, region.Hosts = hosts.Ready, hosts.Ready+notReady(hosts).Count+hosts.Lost.Count
-	region.FrontierAge, region.Rows = held.age(), held.rows()
+	region.FrontierAge, region.Rows = held.ageAtHosts(), held.rows()
 	if region.RelaysUp == 0 {
 		region.Silence = m.silence(configured)
 	}
@@ -198,7 +201,7 @@ func (m *merger) addRegion(configured config.Region) {
 	m.warnOfRefusedPeers(configured.Relays)
 	m.warnOfRelays(region, silent)
 	if region.RelaysUp > 0 {
-		m.warnOfAge(region, unfed)
+		m.warnOfAge(region, held.age().AsDuration(), unfed)
 		m.warnOfBacklog(region)
 		unheard := m.unheard(configured, held)
 		m.warnOfUnheard(region, unheard)

@@ -32,6 +32,7 @@ type Origin struct {
 	options OriginOptions
 	sender  atomic.Pointer[report.Sender]
 	ages    atomic.Pointer[groupAges]
+	verdict atomic.Pointer[verdict]
 	started time.Duration
 	relays  hearing
 	traffic *originTraffic
@@ -64,6 +65,7 @@ func NewOrigin(node Node, options OriginOptions, server grpc.ServiceRegistrar) *
 	o := &Origin{node: node, options: options, started: clock.Now()}
 	o.sender.Store(&report.Sender{Name: node.Self.Name, Software: software.Version()})
 	o.ages.Store(&groupAges{})
+	o.verdict.Store(&verdict{})
 	o.traffic = newOriginTraffic(o.started, node.Replica)
 	freshetv1.RegisterOperatorServiceServer(server, o)
 	report.RegisterReportServiceServer(server, o)
@@ -71,8 +73,11 @@ func NewOrigin(node Node, options OriginOptions, server grpc.ServiceRegistrar) *
 	return o
 }
 
-// Run watches the node's links until ctx ends.
+// Run watches the node's links, and keeps its verdict, until ctx ends.
 func (o *Origin) Run(ctx context.Context) {
+	var judging sync.WaitGroup
+	defer judging.Wait()
+	judging.Go(func() { o.judge(ctx) })
 	links := linkTrends{}
 	o.node.watch(ctx, func(now time.Duration, state replica.Status) {
 		o.sender.Store(o.node.observeSender(now, state, links))
@@ -131,13 +136,19 @@ type statusRound struct {
 func (o *Origin) statusRound() (any, error) {
 	began := clock.Now()
 	reports := askAll(context.Background(), o.options, report.ReportServiceClient.Report, &report.ReportRequest{WithWriters: true, WithActivity: true})
+	cluster, status := o.options.Config(), o.describe(reports)
+	status.Releases = describeReleases(cluster, o.options.Catalog(), reports)
+	status.Activity = describeActivity(cluster, o.options.Catalog(), status.Links, reports)
+	return statusRound{began, status}, nil
+}
+
+// describe returns the part of the status that has all its warnings.
+func (o *Origin) describe(reports []*report.ReportResponse) *freshetv1.StatusResponse {
 	cluster := o.options.Config()
 	status := merge(cluster, reports)
 	addModels(status, cluster, o.options.Catalog(), reports)
 	warnOfChanges(status, cluster, o.options.Catalog(), reports)
-	status.Releases = describeReleases(cluster, o.options.Catalog(), reports)
-	status.Activity = describeActivity(cluster, o.options.Catalog(), status.Links, reports)
-	return statusRound{began, status}, nil
+	return status
 }
 
 // gather returns the reports of the origin nodes that are up.

@@ -109,8 +109,9 @@ func (r *Relay) describeCopies(now time.Duration, model partition.Model, all []r
 		said.Ages = append(said.Ages, inAgeUnits(held.Age))
 		said.Rows = append(said.Rows, uint64(held.Rows))
 		said.Ready = append(said.Ready, held.NotReady == nil)
-		said.Served = append(said.Served, served[held.ID.Partition])
-		if !served[held.ID.Partition] {
+		age, isServed := served[held.ID.Partition]
+		said.Served, said.ServedAges = append(said.Served, isServed), append(said.ServedAges, age)
+		if !isServed {
 			unserved = append(unserved, held.ID)
 		}
 	}
@@ -121,7 +122,7 @@ func (r *Relay) describeCopies(now time.Duration, model partition.Model, all []r
 // trouble and its repaired rows are left out, since it reports those as a relay.
 func (r *Relay) asHost(audits *report.Audits, copies []replica.CopyStatus) *report.Host {
 	said := hostReport(r.serving.Shard, r.serving.Ready())
-	said.UnreadyModels = unreadyModels(copies)
+	said.UnreadyModels, said.Ages = unreadyModels(copies), oldestAges(copies)
 	said.CountedBy, said.Audits = r.node.Self.Name, &report.Audits{Age: audits.Age}
 	return said
 }

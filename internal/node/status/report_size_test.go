@@ -1,6 +1,7 @@
 package status
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -16,6 +17,10 @@ import (
 func TestAHostsReportHasRoomForEveryRelease(t *testing.T) {
 	names := slices.Repeat([]string{strings.Repeat("r", catalog.MaxReleaseName)}, partition.MaxModels*catalog.MaxReleases)
 	said := &report.Host{Trouble: strings.Repeat("t", 4000), Releases: &report.Releases{Held: names, Read: names}}
+	said.Ages = map[string]int32{}
+	for i := range partition.MaxModels {
+		said.Ages[fmt.Sprintf("%0*d", partition.MaxModelName, i)] = 1 << 30
+	}
 	if size := proto.Size(said); size > replica.MaxHostReport {
 		t.Errorf("a relay would hang up on a report of %d bytes", size)
 	}

@@ -129,7 +129,7 @@ func (m *merger) silence(region config.Region) *freshetv1.Silence {
 	if ago == nil {
 		return nil
 	}
-	return &freshetv1.Silence{Duration: durationpb.New(time.Duration(slices.Min(ago)) * ageUnit), WorstAge: held.age()}
+	return &freshetv1.Silence{Duration: durationpb.New(time.Duration(slices.Min(ago)) * ageUnit), WorstAge: held.ageAtHosts()}
 }
 
 var shardSilent = problem{"shard_silent", critical}

@@ -5,13 +5,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/seating"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
 
-// problem is a kind of warning. Its code is stable, and listed in docs/api.md.
+// problem is a kind of warning. Its code is stable, and listed in docs/runbook.md.
 type problem struct {
 	code     string
 	severity freshetv1.Severity
@@ -33,6 +34,7 @@ var (
 	membersDiffer   = problem{"members_differ", critical}
 	originRowsAside = problem{"origin_rows_aside", warning}
 	noLeader        = problem{"no_leader", critical}
+	publishesWait   = problem{"publishes_wait", critical}
 	nodeTrouble     = problem{"node_trouble", warning}
 	nodeSick        = problem{"node_sick", warning}
 	budgetsDiffer   = problem{"budgets_differ", warning}
@@ -70,6 +72,26 @@ func (m *merger) warnOfGroup(group *freshetv1.GroupStatus, waiting, behind []str
 		m.warn(memberBehind, subject, "has only two current copies, since %s is over 10 s behind. If another member stops, publishes wait until it has caught up: check its disk, cores and network", behind[0])
 	case len(behind) > 1:
 		m.warn(memberBehind, subject, "has %s over 10 s behind: check their disks, cores and network", strings.Join(behind, " and "))
+	}
+}
+
+// longestPublish is longer than a change of leader takes.
+const longestPublish = 15 * time.Second
+
+// warnOfPublishes judges a group by what its trainers get, whatever the cause: some have kept asking, and no member has acknowledged any.
+func (m *merger) warnOfPublishes(group *freshetv1.GroupStatus, members []*report.Group) {
+	var waitedMs int64
+	for _, member := range members {
+		waitedMs = max(waitedMs, member.TrainersWaitedMs)
+	}
+	for _, member := range members {
+		if member.AcknowledgedAgoMs != nil {
+			waitedMs = min(waitedMs, *member.AcknowledgedAgoMs)
+		}
+	}
+	if waited := time.Duration(waitedMs) * time.Millisecond; waited >= longestPublish && group.Leader != "" { // or else noLeader says so
+		m.warn(publishesWait, fmt.Sprintf("group %d", group.Group), "has acknowledged no publish for %s, though trainers keep asking. "+
+			"Unless another warning says why, read the trainers' errors and the log of %s, and then restart that node", roughly(waited), group.Leader)
 	}
 }
 
@@ -122,10 +144,12 @@ func (m *merger) warnOfRelays(region *freshetv1.RegionStatus, silent []string) {
 }
 
 // warnOfAge warns as soon as the target is missed, and gravely from halfway to the bound.
-func (m *merger) warnOfAge(region *freshetv1.RegionStatus, unfed int) {
+func (m *merger) warnOfAge(region *freshetv1.RegionStatus, atRelays time.Duration, unfed int) {
 	age, target, bound := region.FrontierAge.AsDuration(), m.cluster.Staleness.Target, m.cluster.Staleness.Bound
 	advice := "Raise the budget, or publish less"
-	if remaining := region.CatchUp.GetRemaining(); remaining != nil {
+	if atRelays <= target && age-atRelays > staleReport {
+		advice = fmt.Sprintf("Its relays are only %s behind: check its hosts' CPU, and their network to the relays", roughly(atRelays))
+	} else if remaining := region.CatchUp.GetRemaining(); remaining != nil {
 		advice = fmt.Sprintf("It is catching up, with about %s to go", Age(remaining))
 	} else if unfed > 0 {
 		advice = fmt.Sprintf("%d of its %d partitions are not being fed yet: if that lasts, check the origin and the relays", unfed, m.cluster.Partitions)

@@ -1709,9 +1709,12 @@ type Group struct {
 	// The node is no member, and reports the group only for those folders.
 	Seatless bool `protobuf:"varint,43,opt,name=seatless,proto3" json:"seatless,omitempty"`
 	// The voters that this leader finds up, but far behind its log.
-	Behind        []string `protobuf:"bytes,71,rep,name=behind,proto3" json:"behind,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Behind []string `protobuf:"bytes,71,rep,name=behind,proto3" json:"behind,omitempty"`
+	// As in intake.Outcomes, in milliseconds. The second is absent if the node has acknowledged no rows of the group.
+	TrainersWaitedMs  int64  `protobuf:"varint,72,opt,name=trainers_waited_ms,json=trainersWaitedMs,proto3" json:"trainers_waited_ms,omitempty"`
+	AcknowledgedAgoMs *int64 `protobuf:"varint,73,opt,name=acknowledged_ago_ms,json=acknowledgedAgoMs,proto3,oneof" json:"acknowledged_ago_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -1868,6 +1871,20 @@ func (x *Group) GetBehind() []string {
 		return x.Behind
 	}
 	return nil
+}
+
+func (x *Group) GetTrainersWaitedMs() int64 {
+	if x != nil {
+		return x.TrainersWaitedMs
+	}
+	return 0
+}
+
+func (x *Group) GetAcknowledgedAgoMs() int64 {
+	if x != nil && x.AcknowledgedAgoMs != nil {
+		return *x.AcknowledgedAgoMs
+	}
+	return 0
 }
 
 // Sender is what origin nodes and relays both report.
@@ -2178,16 +2195,18 @@ func (x *Link) GetModels() map[string]*Link {
 type Relay struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Sender *Sender                `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
-	// The next five have an entry for each partition that the relay holds.
+	// The next six have an entry for each partition that the relay holds.
 	Partitions []uint32 `protobuf:"varint,2,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
 	// The frontier's age in tenths of a second, or -1 without a proof.
 	Ages []int32  `protobuf:"zigzag32,3,rep,packed,name=ages,proto3" json:"ages,omitempty"`
 	Rows []uint64 `protobuf:"varint,4,rep,packed,name=rows,proto3" json:"rows,omitempty"`
 	// Whether some ready host holds it.
 	Served []bool `protobuf:"varint,5,rep,packed,name=served,proto3" json:"served,omitempty"`
+	// The age that the freshest of those hosts reports, or 0 if there is none.
+	ServedAges []uint32 `protobuf:"varint,15,rep,packed,name=served_ages,json=servedAges,proto3" json:"served_ages,omitempty"`
 	// Whether the relay's own copy is restored and fresh.
 	Ready []bool `protobuf:"varint,75,rep,packed,name=ready,proto3" json:"ready,omitempty"`
-	// Those five are the base model's. This has them for each other model.
+	// Those six are the base model's. This has them for each other model.
 	Models map[string]*Relay `protobuf:"bytes,120,rep,name=models,proto3" json:"models,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// As for a Host, over its own copies and those of its hosts.
 	Eras []uint32 `protobuf:"varint,78,rep,packed,name=eras,proto3" json:"eras,omitempty"`
@@ -2283,6 +2302,13 @@ func (x *Relay) GetRows() []uint64 {
 func (x *Relay) GetServed() []bool {
 	if x != nil {
 		return x.Served
+	}
+	return nil
+}
+
+func (x *Relay) GetServedAges() []uint32 {
+	if x != nil {
+		return x.ServedAges
 	}
 	return nil
 }
@@ -2691,6 +2717,8 @@ type Host struct {
 	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The models that it refuses, if the cluster has several.
 	UnreadyModels []string `protobuf:"bytes,120,rep,name=unready_models,json=unreadyModels,proto3" json:"unready_models,omitempty"`
+	// By model, the age of its oldest frontier that has a proof, in tenths of a second.
+	Ages map[string]int32 `protobuf:"bytes,12,rep,name=ages,proto3" json:"ages,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"zigzag32,2,opt,name=value"`
 	// The relay that is to count it.
 	CountedBy string          `protobuf:"bytes,4,opt,name=counted_by,json=countedBy,proto3" json:"counted_by,omitempty"`
 	Trouble   string          `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`
@@ -2766,6 +2794,13 @@ func (x *Host) GetRefusal() string {
 func (x *Host) GetUnreadyModels() []string {
 	if x != nil {
 		return x.UnreadyModels
+	}
+	return nil
+}
+
+func (x *Host) GetAges() map[string]int32 {
+	if x != nil {
+		return x.Ages
 	}
 	return nil
 }
@@ -3043,7 +3078,7 @@ const file_report_proto_rawDesc = "" +
 	"\fRefusedRelay\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xb1\x04\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xac\x05\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -3066,7 +3101,10 @@ const file_report_proto_rawDesc = "" +
 	"overridden\x12 \n" +
 	"\vquarantined\x18\t \x03(\tR\vquarantined\x12\x1a\n" +
 	"\bseatless\x18+ \x01(\bR\bseatless\x12\x16\n" +
-	"\x06behind\x18G \x03(\tR\x06behindJ\x04\b?\x10@\"\xc4\x02\n" +
+	"\x06behind\x18G \x03(\tR\x06behind\x12,\n" +
+	"\x12trainers_waited_ms\x18H \x01(\x03R\x10trainersWaitedMs\x123\n" +
+	"\x13acknowledged_ago_ms\x18I \x01(\x03H\x00R\x11acknowledgedAgoMs\x88\x01\x01B\x16\n" +
+	"\x14_acknowledged_ago_msJ\x04\b?\x10@\"\xc4\x02\n" +
 	"\x06Sender\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsoftware\x18\a \x01(\tR\bsoftware\x12-\n" +
@@ -3097,7 +3135,7 @@ const file_report_proto_rawDesc = "" +
 	"\x06models\x18x \x03(\v2#.freshet.report.v1.Link.ModelsEntryR\x06models\x1aR\n" +
 	"\vModelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.freshet.report.v1.LinkR\x05value:\x028\x01\"\xc2\t\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.freshet.report.v1.LinkR\x05value:\x028\x01\"\xe3\t\n" +
 	"\x05Relay\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x12\x1e\n" +
 	"\n" +
@@ -3105,7 +3143,9 @@ const file_report_proto_rawDesc = "" +
 	"partitions\x12\x12\n" +
 	"\x04ages\x18\x03 \x03(\x11R\x04ages\x12\x12\n" +
 	"\x04rows\x18\x04 \x03(\x04R\x04rows\x12\x16\n" +
-	"\x06served\x18\x05 \x03(\bR\x06served\x12\x14\n" +
+	"\x06served\x18\x05 \x03(\bR\x06served\x12\x1f\n" +
+	"\vserved_ages\x18\x0f \x03(\rR\n" +
+	"servedAges\x12\x14\n" +
 	"\x05ready\x18K \x03(\bR\x05ready\x12<\n" +
 	"\x06models\x18x \x03(\v2$.freshet.report.v1.Relay.ModelsEntryR\x06models\x12\x12\n" +
 	"\x04eras\x18N \x03(\rR\x04eras\x124\n" +
@@ -3152,7 +3192,7 @@ const file_report_proto_rawDesc = "" +
 	"\aTrouble\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x18\n" +
 	"\aexample\x18\x02 \x01(\tR\aexample\x12.\n" +
-	"\x05cause\x18\x03 \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause\"\xfa\x03\n" +
+	"\x05cause\x18\x03 \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause\"\xea\x04\n" +
 	"\x04Host\x12\x1f\n" +
 	"\vshard_index\x18\x01 \x01(\rR\n" +
 	"shardIndex\x12\x1f\n" +
@@ -3160,7 +3200,8 @@ const file_report_proto_rawDesc = "" +
 	"shardCount\x12\x1a\n" +
 	"\bsoftware\x18\x0f \x01(\tR\bsoftware\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\x12%\n" +
-	"\x0eunready_models\x18x \x03(\tR\runreadyModels\x12\x1d\n" +
+	"\x0eunready_models\x18x \x03(\tR\runreadyModels\x125\n" +
+	"\x04ages\x18\f \x03(\v2!.freshet.report.v1.Host.AgesEntryR\x04ages\x12\x1d\n" +
 	"\n" +
 	"counted_by\x18\x04 \x01(\tR\tcountedBy\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\x121\n" +
@@ -3170,7 +3211,10 @@ const file_report_proto_rawDesc = "" +
 	"\akeeping\x18\t \x01(\x0e2\x1a.freshet.report.v1.KeepingR\akeeping\x127\n" +
 	"\breleases\x18\n" +
 	" \x01(\v2\x1b.freshet.report.v1.ReleasesR\breleases\x124\n" +
-	"\alookups\x18\v \x01(\v2\x1a.freshet.report.v1.LookupsR\alookups\"\x9e\x01\n" +
+	"\alookups\x18\v \x01(\v2\x1a.freshet.report.v1.LookupsR\alookups\x1a7\n" +
+	"\tAgesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x11R\x05value:\x028\x01\"\x9e\x01\n" +
 	"\bReleases\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\tR\x04held\x12\x12\n" +
 	"\x04read\x18\x02 \x03(\tR\x04read\x12\x1e\n" +
@@ -3205,7 +3249,7 @@ func file_report_proto_rawDescGZIP() []byte {
 }
 
 var file_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_report_proto_goTypes = []any{
 	(Keeping)(0),             // 0: freshet.report.v1.Keeping
 	(*AnnounceRequest)(nil),  // 1: freshet.report.v1.AnnounceRequest
@@ -3249,9 +3293,10 @@ var file_report_proto_goTypes = []any{
 	nil,                      // 39: freshet.report.v1.Relay.ModelsEntry
 	nil,                      // 40: freshet.report.v1.Relay.CensusEntry
 	nil,                      // 41: freshet.report.v1.Relay.FormerCensusEntry
-	(*v1.LoadStatus)(nil),    // 42: freshet.v1.LoadStatus
-	(*v1.WriterStatus)(nil),  // 43: freshet.v1.WriterStatus
-	(v1.UnreadyCause)(0),     // 44: freshet.v1.UnreadyCause
+	nil,                      // 42: freshet.report.v1.Host.AgesEntry
+	(*v1.LoadStatus)(nil),    // 43: freshet.v1.LoadStatus
+	(*v1.WriterStatus)(nil),  // 44: freshet.v1.WriterStatus
+	(v1.UnreadyCause)(0),     // 45: freshet.v1.UnreadyCause
 }
 var file_report_proto_depIdxs = []int32{
 	5,  // 0: freshet.report.v1.CatalogResponse.logged:type_name -> freshet.report.v1.LoggedCatalog
@@ -3261,9 +3306,9 @@ var file_report_proto_depIdxs = []int32{
 	28, // 4: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
 	22, // 5: freshet.report.v1.ReportResponse.enrolment:type_name -> freshet.report.v1.Enrolment
 	14, // 6: freshet.report.v1.ReportResponse.tables:type_name -> freshet.report.v1.Table
-	42, // 7: freshet.report.v1.ReportResponse.loads:type_name -> freshet.v1.LoadStatus
+	43, // 7: freshet.report.v1.ReportResponse.loads:type_name -> freshet.v1.LoadStatus
 	34, // 8: freshet.report.v1.ReportResponse.releases:type_name -> freshet.report.v1.Releases
-	43, // 9: freshet.report.v1.ReportResponse.writers:type_name -> freshet.v1.WriterStatus
+	44, // 9: freshet.report.v1.ReportResponse.writers:type_name -> freshet.v1.WriterStatus
 	10, // 10: freshet.report.v1.ReportResponse.activity:type_name -> freshet.report.v1.Activity
 	11, // 11: freshet.report.v1.Activity.sizes:type_name -> freshet.report.v1.TableSize
 	12, // 12: freshet.report.v1.Activity.published:type_name -> freshet.report.v1.TableTotal
@@ -3298,33 +3343,34 @@ var file_report_proto_depIdxs = []int32{
 	32, // 41: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
 	32, // 42: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
 	31, // 43: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
-	44, // 44: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
-	31, // 45: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
-	44, // 46: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
-	0,  // 47: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
-	34, // 48: freshet.report.v1.Host.releases:type_name -> freshet.report.v1.Releases
-	13, // 49: freshet.report.v1.Host.lookups:type_name -> freshet.report.v1.Lookups
-	13, // 50: freshet.report.v1.Activity.LookupsEntry.value:type_name -> freshet.report.v1.Lookups
-	18, // 51: freshet.report.v1.TrainingResponse.TablesEntry.value:type_name -> freshet.report.v1.TableTraining
-	27, // 52: freshet.report.v1.Link.ModelsEntry.value:type_name -> freshet.report.v1.Link
-	28, // 53: freshet.report.v1.Relay.ModelsEntry.value:type_name -> freshet.report.v1.Relay
-	30, // 54: freshet.report.v1.Relay.CensusEntry.value:type_name -> freshet.report.v1.Census
-	30, // 55: freshet.report.v1.Relay.FormerCensusEntry.value:type_name -> freshet.report.v1.Census
-	8,  // 56: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
-	6,  // 57: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
-	3,  // 58: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
-	1,  // 59: freshet.report.v1.AnnouncementService.Announce:input_type -> freshet.report.v1.AnnounceRequest
-	16, // 60: freshet.report.v1.TrainingService.Training:input_type -> freshet.report.v1.TrainingRequest
-	9,  // 61: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
-	7,  // 62: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
-	4,  // 63: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
-	2,  // 64: freshet.report.v1.AnnouncementService.Announce:output_type -> freshet.report.v1.AnnounceResponse
-	17, // 65: freshet.report.v1.TrainingService.Training:output_type -> freshet.report.v1.TrainingResponse
-	61, // [61:66] is the sub-list for method output_type
-	56, // [56:61] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	45, // 44: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
+	42, // 45: freshet.report.v1.Host.ages:type_name -> freshet.report.v1.Host.AgesEntry
+	31, // 46: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
+	45, // 47: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
+	0,  // 48: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
+	34, // 49: freshet.report.v1.Host.releases:type_name -> freshet.report.v1.Releases
+	13, // 50: freshet.report.v1.Host.lookups:type_name -> freshet.report.v1.Lookups
+	13, // 51: freshet.report.v1.Activity.LookupsEntry.value:type_name -> freshet.report.v1.Lookups
+	18, // 52: freshet.report.v1.TrainingResponse.TablesEntry.value:type_name -> freshet.report.v1.TableTraining
+	27, // 53: freshet.report.v1.Link.ModelsEntry.value:type_name -> freshet.report.v1.Link
+	28, // 54: freshet.report.v1.Relay.ModelsEntry.value:type_name -> freshet.report.v1.Relay
+	30, // 55: freshet.report.v1.Relay.CensusEntry.value:type_name -> freshet.report.v1.Census
+	30, // 56: freshet.report.v1.Relay.FormerCensusEntry.value:type_name -> freshet.report.v1.Census
+	8,  // 57: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
+	6,  // 58: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
+	3,  // 59: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
+	1,  // 60: freshet.report.v1.AnnouncementService.Announce:input_type -> freshet.report.v1.AnnounceRequest
+	16, // 61: freshet.report.v1.TrainingService.Training:input_type -> freshet.report.v1.TrainingRequest
+	9,  // 62: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
+	7,  // 63: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
+	4,  // 64: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
+	2,  // 65: freshet.report.v1.AnnouncementService.Announce:output_type -> freshet.report.v1.AnnounceResponse
+	17, // 66: freshet.report.v1.TrainingService.Training:output_type -> freshet.report.v1.TrainingResponse
+	62, // [62:67] is the sub-list for method output_type
+	57, // [57:62] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_report_proto_init() }
@@ -3334,6 +3380,7 @@ func file_report_proto_init() {
 	}
 	file_report_proto_msgTypes[17].OneofWrappers = []any{}
 	file_report_proto_msgTypes[18].OneofWrappers = []any{}
+	file_report_proto_msgTypes[23].OneofWrappers = []any{}
 	file_report_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3341,7 +3388,7 @@ func file_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_report_proto_rawDesc), len(file_report_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   4,
 		},
