@@ -336,5 +336,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against saved names, announcements and interrupted layers](tries-against-saved-names-and-interrupted-layers.md)
 - [Tries against the set-aside folders](tries-against-the-set-aside-folders.md)
 - [Tries against the roster of mirrors](tries-against-the-roster-of-mirrors.md)
+- [Tries against restarts and readers](tries-against-restarts-and-readers.md)
 
 [bugs/](bugs/README.md) has the bugs against the promises, one file each.
