@@ -110,8 +110,12 @@ func (k controlPlane) apply(objects string) {
 // upgrade installs or upgrades one site of a configuration.
 func (k controlPlane) upgrade(config, values string, flags ...string) {
 	k.t.Helper()
+	output(k.t, k.upgradeCommand(config, values, flags...))
+}
+
+func (k controlPlane) upgradeCommand(config, values string, flags ...string) *exec.Cmd {
 	arguments := []string{"upgrade", "--install", "freshet", chart, "--set-file", "config=" + config, "--set", "image=freshet:test," + values}
-	output(k.t, k.command("helm", slices.Concat(arguments, flags)...))
+	return k.command("helm", slices.Concat(arguments, flags)...)
 }
 
 // pods names those of a role that have not failed.

@@ -25,6 +25,13 @@ func TestEvictionsTakeOneOriginNodeAtATime(t *testing.T) {
 	k := startControlPlane(t)
 	k.upgrade(example, "site=training")
 	pods := k.makeReady("origin", 3)
+	// The Prometheus Operator's usual rules warn of a budget that has fewer pods than it wants.
+	k.await("the budget of unlisted nodes", func() bool {
+		return k.kubectl("get", "pdb", "origin-unlisted", "--output", "jsonpath={.status.observedGeneration}") == "1"
+	})
+	if wanted := k.kubectl("get", "pdb", "origin-unlisted", "--output", "jsonpath={.status.desiredHealthy}"); wanted != "0" {
+		t.Errorf("with no unlisted node, their budget wants %s pods", wanted)
+	}
 
 	// A ReplicaSet leaves a failed pod behind, which must not hold up the next restart.
 	k.report(pods[0], "Failed", "False")
@@ -56,6 +63,15 @@ func TestEvictionsTakeOneOriginNodeAtATime(t *testing.T) {
 	evicted := slices.DeleteFunc(pods, func(pod string) bool { return !k.evict(pod) })
 	if len(evicted) != 1 || strings.HasPrefix(evicted[0], "origin-1-") {
 		t.Errorf("while origin-1 is being replaced, evictions took %v", evicted)
+	}
+	unlisted := k.kubectl("get", "pod", "--selector", "freshet/node=origin-1",
+		"--field-selector", "status.phase!=Failed", "--output", "jsonpath={.items[0].metadata.name}")
+	k.report(unlisted, "Running", "False")
+	k.await("the budget of unlisted nodes", func() bool {
+		return k.kubectl("get", "pdb", "origin-unlisted", "--output", "jsonpath={.status.currentHealthy}") == "0"
+	})
+	if k.evict(unlisted) {
+		t.Error("origin-1 was evicted because it was not ready, though it may still vote")
 	}
 }
 
@@ -113,4 +129,29 @@ func TestEveryPodTakesTheSitesAnnotationsAccountAndPriority(t *testing.T) {
 			t.Errorf("%s has %d kinds of pod", site, len(pods))
 		}
 	}
+}
+
+func TestAnUpgradeThatWouldStopHostsIsRefused(t *testing.T) {
+	k := startControlPlane(t)
+	k.upgrade(example, "site=europe,hosts.shards=2,hosts.copies=3")
+	expectCopies := func(after, want string) {
+		t.Helper()
+		if got := k.kubectl("get", "statefulset", "europe-host-0-of-2", "europe-host-1-of-2", "--output", "jsonpath={.items[*].spec.replicas}"); got != want {
+			t.Fatalf("after %s the shards have %s hosts, want %s", after, got, want)
+		}
+	}
+	for _, values := range []string{"hosts.shards=2", "hosts.shards=2,hosts.copies=2"} {
+		printed, err := k.upgradeCommand(example, "site=europe,"+values).CombinedOutput()
+		if err == nil || !strings.Contains(string(printed), "hosts.copies=3") {
+			t.Errorf("%s: %v: %s", values, err, printed)
+		}
+		expectCopies(values, "3 3")
+	}
+	k.upgrade(example, "site=europe")
+	expectCopies("an upgrade that leaves out the shards too", "3 3")
+
+	k.kubectl("scale", "statefulset", "europe-host-0-of-2", "europe-host-1-of-2", "--replicas=2")
+	k.upgrade(example, "site=europe,hosts.shards=2,hosts.copies=2")
+	k.upgrade(example, "site=europe,hosts.shards=2,hosts.copies=4", "--force-conflicts")
+	expectCopies("the manual's steps for fewer hosts, and then more", "4 4")
 }

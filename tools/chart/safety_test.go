@@ -152,3 +152,16 @@ func TestAnUpgradeThatWouldDeleteARolesStatefulSetIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAVolumeThatNoNodeCouldWriteIsRefused(t *testing.T) {
+	for flags, wantRefusal := range map[string]bool{
+		"--kube-version 1.31.4-eks-1":                          true,
+		"--kube-version 1.31.4 --set accessMode=ReadWriteOnce": false,
+		"--kube-version 1.32.0-gke.1":                          false,
+	} {
+		printed, err := tool("helm", slices.Concat([]string{"template", chart}, settings(example, "training"), strings.Fields(flags))...).CombinedOutput()
+		if (err != nil) != wantRefusal || strings.Contains(string(printed), "accessMode=ReadWriteOnce") != wantRefusal {
+			t.Errorf("%s: %v: %.300s", flags, err, printed)
+		}
+	}
+}

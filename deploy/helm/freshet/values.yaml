@@ -16,7 +16,7 @@ serviceAccountName: ""
 priorityClassName: ""
 
 # Of each new volume of an origin node or relay. ReadWriteOncePod keeps a node's next pod waiting until the last has ended.
-# Storage that is not CSI needs ReadWriteOnce. That is no lock, so use it only for disks that one machine alone can reach.
+# Kubernetes 1.31, and storage that is not CSI, need ReadWriteOnce. That is no lock, so use it only for disks that one machine alone can reach.
 accessMode: ReadWriteOncePod
 
 # The Secrets from `freshet certs --secrets SITE` are called freshet-node-NAME, freshet-host and so on.
@@ -37,7 +37,7 @@ relays:
   tolerations: []
 
 hosts:
-  # A region's plain hosts. Each shard has a StatefulSet of that many copies.
+  # A region's plain hosts. Each shard has a StatefulSet of that many copies. An upgrade to fewer than it has is refused.
   shards: 1
   copies: 0
   resources: {}

@@ -13,6 +13,10 @@
 {{- /* A StatefulSet runs one pod of each name, so its volumes need be no locks. */}}
 {{- $claim := include "freshet.claim" (dict "values" $hosts "modes" (list "ReadWriteOnce")) | fromYaml }}
 {{- $set := lookup "apps/v1" "StatefulSet" $.Release.Namespace $name }}
+{{- $running := dig "spec" "replicas" 0 $set | int }}
+{{- if gt $running (int $hosts.copies) }}
+  {{- fail (printf "this would stop hosts of %s, which has %d: add --set hosts.copies=%d, or follow \"fewer hosts\" in docs/kubernetes.md" $name $running $running) }}
+{{- end }}
 {{- range until (int $hosts.copies) }}
 {{- $claimName := printf "data-%s-%d" $name . }}
 {{- $old := lookup "v1" "PersistentVolumeClaim" $.Release.Namespace $claimName }}

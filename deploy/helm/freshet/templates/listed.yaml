@@ -23,12 +23,12 @@ spec:
     matchLabels: {{ $selector }}
     matchExpressions: [{key: freshet/node, operator: In, values: {{ toJson $site.nodes }}}]
 ---
-# A node that is no longer listed may still have its jobs, so only an operator stops it. There are never a thousand of them.
+# A node that is no longer listed may still have its jobs, so only an operator stops it.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata: {name: {{ print $site.name "-unlisted" | quote }}, labels: {{ $selector }}}
 spec:
-  minAvailable: 1000
+  maxUnavailable: 0
   selector:
     matchLabels: {{ $selector }}
     matchExpressions: [{key: freshet/node, operator: NotIn, values: {{ toJson $site.nodes }}}]
@@ -37,6 +37,10 @@ spec:
 {{- /* The modes of a claim cannot change. */}}
 {{- $claim := lookup "v1" "PersistentVolumeClaim" $.Release.Namespace (print "data-" .) }}
 {{- $modes := dig "spec" "accessModes" (list $.Values.accessMode) $claim }}
+{{- /* By default, older kubelets skip fsGroup for this mode, so the volume stays root's. Kubernetes' issue 127170 has the details. */}}
+{{- if and (not $claim) (has "ReadWriteOncePod" $modes) (semverCompare "<1.32.0-0" $.Capabilities.KubeVersion.Version) }}
+  {{- fail (printf "%s could not write to a ReadWriteOncePod volume before Kubernetes 1.32: upgrade Kubernetes, or add --set accessMode=ReadWriteOnce" .) }}
+{{- end }}
 ---
 apiVersion: v1
 kind: PersistentVolumeClaim
