@@ -2,6 +2,7 @@ package headroom
 
 import (
 	"context"
+	"io/fs"
 	"math"
 	"os"
 	"sync"
@@ -79,7 +80,7 @@ func readPools() []pool {
 	if err != nil || machine.MemAvailableBytes == nil || machine.MemTotalBytes == nil {
 		return nil
 	}
-	pools := []pool{{free: float64(*machine.MemAvailableBytes), total: float64(*machine.MemTotalBytes)}}
+	pools := []pool{machinePool(machine, procFiles)}
 	limits := groupLimits.at(clock.Now())
 	if len(limits) == 0 {
 		return pools
@@ -97,6 +98,11 @@ func readPools() []pool {
 		pools = append(pools, l.pool(cgroups, float64(usage.Resident)*page, float64(usage.Shared)*page))
 	}
 	return pools
+}
+
+func machinePool(machine procfs.Meminfo, proc fs.FS) pool {
+	total := float64(*machine.MemTotalBytes)
+	return pool{free: min(float64(*machine.MemAvailableBytes)+zfsCacheBytes(proc), total), total: total}
 }
 
 // WatchSpare passes on [SpareBytes] twice a second until ctx ends, where that is known.
