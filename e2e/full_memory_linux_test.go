@@ -31,18 +31,24 @@ func startLimited(t *testing.T) *limited {
 }
 
 func startLimitedWith(t *testing.T, settings string) *limited {
+	plan := smallest()
+	plan.Dedicated, plan.TLS, plan.Settings = true, false, settings
+	c := startLimitedBy(t, plan)
+	c.publisher = c.cluster.publisher("trainer")
+	return c
+}
+
+func startLimitedBy(t *testing.T, plan local.Plan) *limited {
 	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
 		t.Skip("it needs a mount namespace: ", err)
 	}
-	cgroups, plan := t.TempDir(), smallest()
-	plan.Binary, plan.Dedicated, plan.TLS = filepath.Join(cgroups, "freshet"), true, false
-	plan.Settings = settings
+	cgroups := t.TempDir()
+	plan.Binary = filepath.Join(cgroups, "freshet")
 	script := fmt.Sprintf("#!/bin/sh\nmkdir %[1]s/$$\ncp %[1]s/memory.high %[1]s/$$ 2>/dev/null\nexec unshare --mount sh -c 'mount --bind %[1]s/$$ /sys/fs/cgroup && exec %[2]s \"$@\"' sh \"$@\"\n", cgroups, plainBinary)
 	if err := os.WriteFile(plan.Binary, []byte(script), 0o700); err != nil {
 		t.Fatal(err)
 	}
-	c := start(t, plan)
-	return &limited{cluster: c, cgroups: cgroups, publisher: c.publisher("trainer")}
+	return &limited{cluster: start(t, plan), cgroups: cgroups}
 }
 
 // limit returns once the node has seen its new limit.

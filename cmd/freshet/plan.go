@@ -41,9 +41,9 @@ type planCommand struct {
 	Cores   int    `and:"machine" placeholder:"32" help:"The cores of an origin machine. With it and --memory, the origin is sized too."`
 	Memory  string `and:"machine" placeholder:"768GB" help:"The memory of an origin machine."`
 	Regions int    `default:"4" help:"How many regions the origin feeds."`
-	Shards  int    `placeholder:"24" help:"How many shards a region has. With it, the memory of its relays and hosts is sized too."`
+	Shards  int    `placeholder:"24" help:"How many shards a region has. With it, its relays and hosts are sized too."`
 
-	Write localPath `placeholder:"FILE" help:"Also write a starting configuration, with room to grow."`
+	Write localPath `placeholder:"FILE" help:"Also write a starting configuration with room to grow, and size all its nodes. Its precision is auto, unless you give another."`
 }
 
 // percent is a share, written like 6%.
@@ -68,29 +68,45 @@ func (c *planCommand) Run() error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("--budget: %w", err)
-	case budget <= 0 || c.Links < 1:
-		return errors.New("--budget and --links must be above zero")
-	case c.Shards < 0:
-		return errors.New("--shards must be above zero")
+	case budget <= 0:
+		return errors.New("--budget must be above zero")
 	case c.Target <= 0 || c.Bound <= c.Target:
 		return errors.New("--target must be above zero, and --bound above that")
 	}
-	machine, err := c.machine()
+	sites, err := c.sites()
 	if err != nil {
 		return err
+	}
+	if c.Write != "" && c.Precision == "" {
+		// The file has auto if its format can be rounded. With no drift that cannot be predicted, and raw rows are the worst case.
+		if _, err := config.ParsePrecision("auto", model.Format); err == nil {
+			c.Precision, model.MayRound = "auto", true
+		}
 	}
 	inbound := float64(budget) * float64(c.Links)
-	if c.Precision == "" {
+	if c.Precision == "" || model.MayRound && c.Drift == 0 {
 		c.print(os.Stdout, budget, model.Estimate(inbound, c.Target, c.Bound))
-		c.printOrigin(os.Stdout, model, machine)
-		c.printShard(os.Stdout, model, inbound)
-		return c.writeConfig(model, machine, budget)
-	}
-	precision, steering, err := c.rounding(model.Format)
-	if err != nil {
+	} else if model, err = c.printRounded(model, budget, inbound); err != nil {
 		return err
 	}
-	model.RMS, model.Grid = c.RMS, grid.Grid{Step: precision.Step}
+	// What is printed and what is written come from this one shape.
+	shape, origin := model.Shape(sites), model.Origin(sites)
+	if c.Write != "" || c.Cores != 0 {
+		printOrigin(os.Stdout, origin, sites.Machine)
+	}
+	if c.Write != "" || c.Shards != 0 {
+		printShard(os.Stdout, shape.Shards, model.Shard(shape, inbound))
+	}
+	return c.writeConfig(shape, origin, budget)
+}
+
+// printRounded returns the model on the grid that its precision gives.
+func (c *planCommand) printRounded(model plan.Model, budget config.Rate, inbound float64) (plan.Model, error) {
+	precision, steering, err := c.rounding(model.Format)
+	if err != nil {
+		return model, err
+	}
+	model.RMS, model.Grid, model.MayRound = c.RMS, grid.Grid{Step: precision.Step}, precision.Auto
 	var heldAtLimit bool
 	if precision.Auto {
 		model.Grid, heldAtLimit = model.Auto(inbound, c.Target, steering)
@@ -101,50 +117,59 @@ func (c *planCommand) Run() error {
 	if heldAtLimit {
 		fmt.Println("\nAuto would be held at its coarsest step, and rows would still wait. For fresher rows, raise the budget or max_step.")
 	}
-	c.printOrigin(os.Stdout, model, machine)
-	c.printShard(os.Stdout, model, inbound)
-	return c.writeConfig(model, machine, budget)
+	return model, nil
 }
 
-func (c *planCommand) printShard(w io.Writer, model plan.Model, inbound float64) {
-	if c.Shards == 0 {
-		return
-	}
-	shard := model.Shard(c.Shards, inbound)
-	fmt.Fprintf(w, "\n%-20s %s\n", "a host's memory", humanize.Bytes(uint64(shard.Host)))
-	fmt.Fprintf(w, "%-20s %s, of which %s is for a log of %v\n", "a relay's memory",
-		humanize.Bytes(uint64(shard.Relay)), humanize.Bytes(uint64(shard.Log)), shard.LogSpan.Round(time.Second))
-}
+// usualMachine sizes the origin, unless the user has described another.
+var usualMachine = plan.Machine{Cores: 32, Memory: 768e9}
 
-// machine returns nil unless the origin is to be sized.
-func (c *planCommand) machine() (*plan.Machine, error) {
-	if c.Memory == "" && c.Cores == 0 {
-		return nil, nil
+func (c *planCommand) sites() (plan.Sites, error) {
+	const mostRegions = 250
+	sites := plan.Sites{Machine: usualMachine, Regions: c.Regions, Links: c.Links, Shards: c.Shards}
+	switch {
+	case min(c.Regions, c.Links) < 1 || max(c.Regions, c.Links) > mostRegions:
+		return sites, fmt.Errorf("--regions and --links: use numbers from 1 to %d", mostRegions)
+	case c.Shards < 0 || c.Shards > config.MaxPartitions:
+		return sites, fmt.Errorf("--shards: use a number from 1 to %d", config.MaxPartitions)
+	case c.Memory == "" && c.Cores == 0:
+		return sites, nil
+	case c.Cores < 1:
+		return sites, errors.New("--cores must be above zero")
 	}
 	memory, err := config.ParseSize(c.Memory)
 	if err != nil {
-		return nil, fmt.Errorf("--memory: %w", err)
+		return sites, fmt.Errorf("--memory: %w", err)
 	}
 	if memory < humanize.GByte {
-		return nil, fmt.Errorf("--memory: %q is not a size of 1GB or more: write it like 768GB", c.Memory)
+		return sites, fmt.Errorf("--memory: %q is not a size of 1GB or more: write it like 768GB", c.Memory)
 	}
-	if c.Cores < 1 || c.Regions < 1 {
-		return nil, errors.New("--cores and --regions must be above zero")
-	}
-	return &plan.Machine{Cores: float64(c.Cores), Memory: float64(memory)}, nil
+	sites.Machine = plan.Machine{Cores: float64(c.Cores), Memory: float64(memory)}
+	return sites, nil
 }
 
-func (c *planCommand) printOrigin(w io.Writer, model plan.Model, machine *plan.Machine) {
-	if machine == nil {
-		return
-	}
-	origin := model.Origin(*machine, c.Regions)
+func printOrigin(w io.Writer, origin plan.Origin, machine plan.Machine) {
 	fmt.Fprintf(w, "\n%-20s %s rows a second\n", "published", humanize.Comma(int64(math.Ceil(origin.RowsPerSecond))))
 	fmt.Fprintf(w, "%-20s %d: cores alone need %d, and memory %d\n", "origin machines", origin.Machines, origin.ForCores, origin.ForMemory)
-	fmt.Fprintf(w, "%-20s holds %s of rows, receives %s/s, and writes %s/s to its disk\n", "each",
+	fmt.Fprintf(w, "%-20s %.0f cores and %s\n", "each has", machine.Cores, atLeast(machine.Memory))
+	fmt.Fprintf(w, "%-20s holds %s of rows, receives %s/s, and writes %s/s to its disk\n", "the fullest",
 		humanize.Bytes(uint64(origin.Holds)), humanize.Bytes(uint64(origin.Receives)), humanize.Bytes(uint64(origin.Writes)))
-	fmt.Fprintf(w, "%-20s %s, of which %s is for 30 minutes of history\n", "room on each disk",
-		humanize.Bytes(uint64(origin.Disk)), humanize.Bytes(uint64(origin.History)))
+	fmt.Fprintf(w, "%-20s %s, of which %s is for 30 minutes of history\n", "room on each disk", atLeast(origin.Disk), humanize.Bytes(uint64(origin.History)))
+}
+
+func printShard(w io.Writer, shards int, shard plan.Shard) {
+	fmt.Fprintf(w, "\n%-20s %d\n", "shards in a region", shards)
+	fmt.Fprintf(w, "%-20s %s\n", "a host's memory", atLeast(shard.Host))
+	fmt.Fprintf(w, "%-20s %s\n", "a host's disk", atLeast(shard.HostDisk))
+	fmt.Fprintf(w, "%-20s %s, of which %s is for a log of %v\n", "a relay's memory",
+		atLeast(shard.Relay), humanize.Bytes(uint64(shard.Log)), shard.LogSpan.Round(time.Second))
+	fmt.Fprintf(w, "%-20s %s\n", "a relay's disk", atLeast(shard.RelayDisk))
+}
+
+// atLeast writes a need, which must be rounded up. It keeps three digits.
+func atLeast(bytes float64) string {
+	step := math.Pow10(int(math.Log10(bytes)) - 2)
+	number, prefix := humanize.ComputeSI(math.Ceil(bytes/step) * step)
+	return fmt.Sprintf("%.3g %sB", number, prefix)
 }
 
 func (c *planCommand) rounding(format row.Format) (precision config.Precision, steering plan.Steering, err error) {

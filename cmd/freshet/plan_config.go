@@ -28,9 +28,12 @@ partitions: {{.Partitions}}
 groups: {{.Groups}}
 
 staleness: {target: {{.Target}}, bound: {{.Bound}}}
+{{- with .WaitingWeight}}
+feeds: {waiting_weight: {{printf "%f" .}}}
+{{- end}}
 
 tables:
-  - {name: users, format: {{.Format}}, dimension: {{.Dimension}}, precision: {{.Precision}}}
+  - {name: users, format: {{.Format}}, dimension: {{.Dimension}}, precision: {{.Precision}}{{with .MaxStep}}, max_step: {{.}}{{end}}}
   - {name: tower, format: fp32, dense: true}
 
 origin:
@@ -62,33 +65,30 @@ links:
 {{- end}}
 `))
 
-// usualMachine sizes the origin of a configuration, unless the user has described another.
-var usualMachine = plan.Machine{Cores: 32, Memory: 768e9}
-
 // writeConfig does nothing without --write. It never replaces a file.
-func (c *planCommand) writeConfig(model plan.Model, machine *plan.Machine, budget config.Rate) error {
-	if c.Write == "" {
-		return nil
-	}
-	shape, fits := model.Shape()
+func (c *planCommand) writeConfig(shape plan.Shape, origin plan.Origin, budget config.Rate) error {
 	switch {
-	case !fits:
-		return errors.New("--write: the model is too large for one cluster: split its tables over several, and plan each")
-	case c.Regions < 1 || c.Regions > 250:
-		return errors.New("--regions: use a number from 1 to 250")
+	case c.Write == "":
+		return nil
+	case shape.Partitions > config.MaxPartitions:
+		return fmt.Errorf("--write: this needs %d partitions, and a cluster has at most %d: use fewer shards or larger machines, "+
+			"or split the model's tables over several clusters, and plan each", shape.Partitions, config.MaxPartitions)
 	case c.Links != 1 && c.Links != c.Regions:
 		return errors.New("--write: use --links 1 for direct links, or as many as --regions for a full mesh")
 	}
-	precision := cmp.Or(c.Precision, "auto")
-	if _, err := config.ParsePrecision(precision, model.Format); err != nil {
-		precision = "exact" // this format cannot be rounded
+	precision, maxStep, waitingWeight := cmp.Or(c.Precision, "exact"), "", 0.0
+	if precision == "auto" {
+		maxStep = c.MaxStep
+		if c.WaitingWeight != config.DefaultWaitingWeight {
+			waitingWeight = c.WaitingWeight
+		}
 	}
-	origin := model.Origin(*cmp.Or(machine, &usualMachine), c.Regions)
 	var text bytes.Buffer
 	if err := startingConfig.Execute(&text, map[string]any{
 		"Size": c.Size, "Partitions": shape.Partitions, "Groups": shape.Groups, "Shards": shape.Shards,
 		"Target": c.Target, "Bound": c.Bound, "Format": c.Format, "Dimension": c.Dimension, "Precision": precision,
-		"Nodes": min(origin.Machines, 3*shape.Groups), "Capacity": strings.ReplaceAll(humanize.Bytes(uint64(origin.Capacity)), " ", ""),
+		"MaxStep": maxStep, "WaitingWeight": waitingWeight,
+		"Nodes": origin.Machines, "Capacity": strings.ReplaceAll(humanize.Bytes(uint64(origin.Capacity)), " ", ""),
 		"Regions": c.Regions, "Links": c.Links, "Budget": budget,
 	}); err != nil {
 		return err

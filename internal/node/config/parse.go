@@ -111,7 +111,7 @@ func parseFeeds(f field, bound time.Duration) Feeds {
 		SurviveCut:    parseSurviveCut(fields["survive_cut"], bound),
 		AuditEvery:    optional(fields["audit_every"], defaultAuditEvery, parseDuration),
 		NoRefill:      optional(fields["refill"], false, either("off", "on")),
-		WaitingWeight: optional(fields["waiting_weight"], defaultWaitingWeight, parseWaitingWeight),
+		WaitingWeight: optional(fields["waiting_weight"], DefaultWaitingWeight, parseWaitingWeight),
 	}
 }
 

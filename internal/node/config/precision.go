@@ -11,7 +11,8 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-const defaultWaitingWeight = 10
+// DefaultWaitingWeight is that of feeds.waiting_weight.
+const DefaultWaitingWeight = 10
 
 // Precision says how publishers round a table's rows. The zero value is exact.
 type Precision struct {
@@ -103,7 +104,7 @@ func FormatStep(step float64) string { return fmt.Sprintf("2^%d", math.Ilogb(ste
 func parseWaitingWeight(text string) (float64, error) {
 	weight, err := parseWeight(text)
 	if err != nil {
-		return 0, fmt.Errorf("%q is out of range: use a number from 0.000001 to 1000000, where %d is usual", text, defaultWaitingWeight)
+		return 0, fmt.Errorf("%q is out of range: use a number from 0.000001 to 1000000, where %d is usual", text, DefaultWaitingWeight)
 	}
 	return weight, nil
 }

@@ -31,6 +31,8 @@ type Model struct {
 	// Grid is what the rows are rounded to. RMS, the root mean square of the weights, matters only beside one.
 	Grid grid.Grid
 	RMS  float64
+	// MayRound says that the precision is auto, which may take a coarser grid later.
+	MayRound bool
 }
 
 // Validate says what is wrong with a model.
@@ -110,7 +112,9 @@ func (m Model) Estimate(budget float64, target, bound time.Duration) Estimate {
 	}
 }
 
-func (m Model) rows() float64 { return m.Bytes / float64(m.Format.Bytes(m.Dimension)) }
+func (m Model) rows() float64 { return m.Bytes / m.rowBytes() }
+
+func (m Model) rowBytes() float64 { return float64(m.Format.Bytes(m.Dimension)) }
 
 // budget returns the bits a second that it takes to send each row after its wait.
 func (m Model) budget(rows []band, wait func(band) float64) (bits float64) {

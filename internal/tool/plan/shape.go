@@ -8,36 +8,61 @@ const (
 	shardRowsPerSecond, shardBytes = 770_000, 125e9
 	// Every batch is split over all groups, so room to grow is bought only up to cheapGroups.
 	growth, cheapGroups = 4, 96
-	mostPartitions      = 4080
 )
+
+// Sites is what a model is to run on.
+type Sites struct {
+	// Machine is the origin's kind.
+	Machine Machine
+	// Links is how many links feed each of the Regions.
+	Regions, Links int
+	// Shards is how many a region must have, or zero for as few as will do.
+	Shards int
+}
 
 // Shape is how a model is divided. Its groups and partitions can never change, but its shards can.
 type Shape struct{ Groups, Partitions, Shards int }
 
-// Shape takes a valid model. It returns false if no cluster has enough partitions for it.
+// Shape takes a valid model. Its result may have more partitions than any cluster can.
 //
-// Invariant: Groups and Shards divide Partitions, so that groups are equal, and so are shards.
-func (m Model) Shape() (Shape, bool) {
+// Invariant: Groups divides Partitions, and so does Shards times the links. So groups are equal,
+// and so are shards and their parts on each link. Each origin machine that is needed has at least three seats.
+func (m Model) Shape(sites Sites) Shape {
+	// No plan that can be run comes near this limit, which keeps the searches short.
+	atLeast := func(count float64) int { return int(math.Ceil(min(count, 1e6))) }
 	rate := m.rowsPerSecond()
 	needed := max(rate/groupRowsPerSecond, m.Bytes/groupBytes)
-	if needed > mostPartitions {
-		return Shape{}, false
-	}
-	var s Shape
-	switch groups := int(math.Ceil(max(needed, min(growth*needed, cheapGroups)))); {
+	forCores, forMemory := m.machinesNeeded(sites)
+	groups := atLeast(max(needed, min(growth*needed, cheapGroups), forCores, forMemory))
+	switch {
 	case groups <= 6:
-		s.Groups = 6
+		groups = 6
 	case groups <= 12:
-		s.Groups = 12
+		groups = 12
 	default:
-		s.Groups = (groups + 23) / 24 * 24
+		groups = roundUp(groups, 24)
 	}
-	s.Partitions = max(s.Groups, 24)
-	s.Shards = int(math.Ceil(max(rate/shardRowsPerSecond, m.Bytes/shardBytes)))
-	for s.Partitions%s.Shards != 0 {
-		s.Shards++
+	shards, unit := sites.Shards, sites.Links*sites.Shards
+	if shards == 0 {
+		shards, unit = atLeast(max(rate/shardRowsPerSecond, m.Bytes/shardBytes)), sites.Links
 	}
-	return s, true
+	step := unit
+	for step%6 != 0 {
+		step += unit
+	}
+	partitions := roundUp(max(groups, 24, shards*sites.Links), step)
+	return Shape{Groups: leastDivisor(partitions, groups), Partitions: partitions, Shards: leastDivisor(partitions/sites.Links, shards)}
+}
+
+func roundUp(number, step int) int { return (number + step - 1) / step * step }
+
+// leastDivisor returns the first divisor of a number from some least one on, which must not exceed the number.
+func leastDivisor(number, least int) int {
+	quotient := number / least
+	for number%quotient != 0 {
+		quotient--
+	}
+	return number / quotient
 }
 
 // rowsPerSecond is how many rows trainers publish, if they do so once a second.
