@@ -23,7 +23,7 @@ const (
 	// Growth is measured over the last growthSpan, from a sample every sampleEvery.
 	growthSpan, sampleEvery = 10 * time.Minute, 2 * time.Second
 	// A node warns once its room would last less than warnAhead, or is less than warnShare of its rows.
-	warnAhead, warnShare = 6 * time.Hour, 0.05
+	warnAhead, warnShare = 6 * time.Hour, headroom.WarnShare
 	// longestForecast is in seconds. It also stands for a node that has little room, and whose rows do not grow.
 	longestForecast = 365 * 24 * 3600
 	// Layers take turns on a node that has little room. One that has waited for starvedAfter is taken not to fit.
