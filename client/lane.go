@@ -92,7 +92,7 @@ type lane struct {
 	// leaders and leaderClock are set by run.
 	leaders     *leader.Finder
 	leaderClock *leader.Clock
-	// unavailable is why the origin last was, unless it has acknowledged a part since.
+	// unavailable is why the origin last was, or had no room, unless it has acknowledged a part since.
 	unavailable atomic.Pointer[string]
 
 	mu sync.Mutex
@@ -390,7 +390,7 @@ func (l *lane) stamp(p *part) *freshetv1.Stamp {
 // Take implements leader.Caller. It gives an answer to the oldest part, if it is that part's.
 func (l *lane) Take(received leader.Answer) error {
 	answer, err := received.Published, received.Err
-	if status.Code(err) == codes.Unavailable {
+	if code := status.Code(err); code == codes.Unavailable || code == codes.ResourceExhausted {
 		l.unavailable.Store(new(status.Convert(err).Message()))
 	} else if err == nil {
 		l.unavailable.Store(nil)

@@ -29,7 +29,7 @@ func TestAnImportTellsAnEmptyTableFromOneWithARow(t *testing.T) {
 		c.must(err)
 		before := c.model()
 		outcomes, err := snapshot.Import{
-			Origin: c.origin(), Paths: []string{folder}, Tables: []string{"items"}, Unpaced: true, Progress: &snapshot.Progress{},
+			Origin: c.origin(), Name: "import", Paths: []string{folder}, Tables: []string{"items"}, Unpaced: true, Progress: &snapshot.Progress{},
 			Open: func(context.Context) (*client.Publisher, error) { return c.publisher("import"), nil },
 		}.Run(c.ctx)
 		c.must(err)

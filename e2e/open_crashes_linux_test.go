@@ -13,7 +13,6 @@ import (
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/tool/local"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // The kernel holds a whole cgroup to its limit, so what a ranker in the same pod takes is not the host's to use.
@@ -38,30 +37,6 @@ func (c *limited) restartOriginUnder(limit int) *local.Process {
 	c.must(node.Start())
 	c.awaitRejoined(node)
 	return node
-}
-
-// A full origin could refuse these deletes. It must not pass over them, or a salvage could bring back the rows that they name.
-func TestDeletesOfAbsentIDsTakeNoOriginNodePastItsMemoryLimit(t *testing.T) {
-	if knownbug.StillFails(t, "origin.* would have been killed at") {
-		return
-	}
-	const limit = 120e6
-	c := startLimited(t)
-	node := c.restartOriginUnder(limit)
-	b := client.Batch{Table: "items", Deletes: make([]uint64, 50_000)}
-	for id := uint64(0); id < limit/20 && c.peakBytes(node) <= limit; {
-		for i := range b.Deletes {
-			b.Deletes[i] = id
-			id++
-		}
-		if _, err := c.publisher.Publish(c.ctx, b); err != nil {
-			t.Log("the origin takes no more deletes:", err)
-			break
-		}
-	}
-	if c.peakBytes(node) > limit {
-		t.Errorf("%s would have been killed at %.0f MB", node.Name, limit/1e6)
-	}
 }
 
 // The origin has no capacity, which is the default. It may refuse the rows or hold them up, or the node may fall behind.

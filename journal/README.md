@@ -35,6 +35,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Memory is reserved before it is taken](memory-is-reserved.md)
 - [The origin's capacity](the-origins-capacity.md)
 - [An origin at its limits](an-origin-at-its-limits.md)
+- [Loads, and the origin's memory](loads-and-the-origins-memory.md)
 - [An import holds its room](an-import-holds-its-room.md)
 - [Running on Kubernetes](running-on-kubernetes.md)
 - [A set for each node](a-set-for-each-node.md)

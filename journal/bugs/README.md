@@ -738,10 +738,11 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1821: [A sound restart was refused for a draw](1821-a-sound-restart-is-refused-for-a-draw.md)
 - 1822: [A caller's new name hid a freeze that its connection showed](1822-a-new-name-hides-a-freeze.md)
 - 1890: [A rolling restart could be taken for a cold start](1890-cold-start-in-a-rolling-restart.md)
-- 1880: [Some writes still take an origin node past its memory limit](1880-full-origin-takes-exempt-writes.md) (open)
+- 1880: [Some writes still take an origin node past its memory limit](1880-full-origin-takes-exempt-writes.md)
 - 1955: [One late tick made failovers take 6 seconds](1955-one-late-tick-slows-failovers.md)
 - 1956: [A full origin node that lost its disk let the rows outgrow its memory](1956-emptied-node-says-that-it-has-room.md)
-- 1957: [An import stops halfway when an origin node's memory fills](1957-import-stops-halfway-for-memory.md) (open)
+- 1957: [An import stops halfway when an origin node's memory fills](1957-import-stops-halfway-for-memory.md)
+- 2080: [An origin node joins groups that it has no memory for](2080-a-node-joins-groups-that-do-not-fit.md) (open)
 - 1840: [A restart with an empty vocabulary still replaced or deleted the live rows](1840-empty-vocabulary-takes-the-rows-beyond-it.md) (fixed in part)
 - 1841: [A restart reset a BatchNorm's running statistics](1841-restart-resets-running-statistics.md) (fixed in part)
 - 1842: [A cache that was filled before a Ranker's first call was served for good](1842-cache-filled-before-the-first-call.md)

@@ -601,7 +601,9 @@ type PrepareImportRequest struct {
 	// writer held before. Meanwhile the leader refuses none of its ids, and refuses other writers' as if those rows were there.
 	ReserveBytes *uint64 `protobuf:"varint,4,opt,name=reserve_bytes,json=reserveBytes,proto3,oneof" json:"reserve_bytes,omitempty"`
 	// Gives up what the writer holds.
-	Finished      bool `protobuf:"varint,5,opt,name=finished,proto3" json:"finished,omitempty"`
+	Finished bool `protobuf:"varint,5,opt,name=finished,proto3" json:"finished,omitempty"`
+	// With reserve_bytes: the memory that those rows will take, in one copy of all groups.
+	ReserveMemory uint64 `protobuf:"varint,6,opt,name=reserve_memory,json=reserveMemory,proto3" json:"reserve_memory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -671,6 +673,13 @@ func (x *PrepareImportRequest) GetFinished() bool {
 	return false
 }
 
+func (x *PrepareImportRequest) GetReserveMemory() uint64 {
+	if x != nil {
+		return x.ReserveMemory
+	}
+	return 0
+}
+
 type PrepareImportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those of the tables whose writers a rollback has stopped.
@@ -683,8 +692,14 @@ type PrepareImportResponse struct {
 	RowBytes uint64 `protobuf:"varint,4,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
 	// What other writers hold, in all groups together.
 	ReservedBytes uint64 `protobuf:"varint,5,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// By how much memory one copy of all groups can grow before a member of this one is full. It is unset if none can tell.
+	MemoryForRows *int64 `protobuf:"varint,6,opt,name=memory_for_rows,json=memoryForRows,proto3,oneof" json:"memory_for_rows,omitempty"`
+	// The same, before it is so short that all writes which add to it must wait.
+	MemoryAtMost int64 `protobuf:"varint,7,opt,name=memory_at_most,json=memoryAtMost,proto3" json:"memory_at_most,omitempty"`
+	// What other writers hold of that.
+	ReservedMemory uint64 `protobuf:"varint,8,opt,name=reserved_memory,json=reservedMemory,proto3" json:"reserved_memory,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PrepareImportResponse) Reset() {
@@ -748,6 +763,27 @@ func (x *PrepareImportResponse) GetRowBytes() uint64 {
 func (x *PrepareImportResponse) GetReservedBytes() uint64 {
 	if x != nil {
 		return x.ReservedBytes
+	}
+	return 0
+}
+
+func (x *PrepareImportResponse) GetMemoryForRows() int64 {
+	if x != nil && x.MemoryForRows != nil {
+		return *x.MemoryForRows
+	}
+	return 0
+}
+
+func (x *PrepareImportResponse) GetMemoryAtMost() int64 {
+	if x != nil {
+		return x.MemoryAtMost
+	}
+	return 0
+}
+
+func (x *PrepareImportResponse) GetReservedMemory() uint64 {
+	if x != nil {
+		return x.ReservedMemory
 	}
 	return 0
 }
@@ -1764,20 +1800,25 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x15NoteComparisonRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\tR\x06tables\"\x18\n" +
-	"\x16NoteComparisonResponse\"\xb4\x01\n" +
+	"\x16NoteComparisonResponse\"\xdb\x01\n" +
 	"\x14PrepareImportRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\tR\x06tables\x12\x16\n" +
 	"\x06writer\x18\x03 \x01(\tR\x06writer\x12(\n" +
 	"\rreserve_bytes\x18\x04 \x01(\x04H\x00R\freserveBytes\x88\x01\x01\x12\x1a\n" +
-	"\bfinished\x18\x05 \x01(\bR\bfinishedB\x10\n" +
-	"\x0e_reserve_bytes\"\xb6\x01\n" +
+	"\bfinished\x18\x05 \x01(\bR\bfinished\x12%\n" +
+	"\x0ereserve_memory\x18\x06 \x01(\x04R\rreserveMemoryB\x10\n" +
+	"\x0e_reserve_bytes\"\xc6\x02\n" +
 	"\x15PrepareImportResponse\x12%\n" +
 	"\x0estopped_tables\x18\x01 \x03(\tR\rstoppedTables\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x1a\n" +
 	"\bcapacity\x18\x03 \x01(\x04R\bcapacity\x12\x1b\n" +
 	"\trow_bytes\x18\x04 \x01(\x04R\browBytes\x12%\n" +
-	"\x0ereserved_bytes\x18\x05 \x01(\x04R\rreservedBytes\"S\n" +
+	"\x0ereserved_bytes\x18\x05 \x01(\x04R\rreservedBytes\x12+\n" +
+	"\x0fmemory_for_rows\x18\x06 \x01(\x03H\x00R\rmemoryForRows\x88\x01\x01\x12$\n" +
+	"\x0ememory_at_most\x18\a \x01(\x03R\fmemoryAtMost\x12'\n" +
+	"\x0freserved_memory\x18\b \x01(\x04R\x0ereservedMemoryB\x12\n" +
+	"\x10_memory_for_rows\"S\n" +
 	"\vDropRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x18\n" +
@@ -1961,6 +2002,7 @@ func file_freshet_v1_table_proto_init() {
 	}
 	file_freshet_v1_directory_proto_init()
 	file_freshet_v1_table_proto_msgTypes[8].OneofWrappers = []any{}
+	file_freshet_v1_table_proto_msgTypes[9].OneofWrappers = []any{}
 	file_freshet_v1_table_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

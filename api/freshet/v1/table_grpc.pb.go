@@ -58,7 +58,7 @@ type TableServiceClient interface {
 	// those that it found right. No Rescue then takes such a row's old version for a sign that nobody wants it.
 	// Call it after reading. It is safe to send again.
 	NoteComparison(ctx context.Context, in *NoteComparisonRequest, opts ...grpc.CallOption) (*NoteComparisonResponse, error)
-	// PrepareImport tells an import what would stop it in one group, and can hold room for it under the origin's capacity.
+	// PrepareImport tells an import what would stop it in one group, and can hold room for it under the origin's capacity and in its memory.
 	// It changes no row, and is safe to send again.
 	PrepareImport(ctx context.Context, in *PrepareImportRequest, opts ...grpc.CallOption) (*PrepareImportResponse, error)
 	// Reopen has a group that an override has closed open writers and feed the regions again.
@@ -194,7 +194,7 @@ type TableServiceServer interface {
 	// those that it found right. No Rescue then takes such a row's old version for a sign that nobody wants it.
 	// Call it after reading. It is safe to send again.
 	NoteComparison(context.Context, *NoteComparisonRequest) (*NoteComparisonResponse, error)
-	// PrepareImport tells an import what would stop it in one group, and can hold room for it under the origin's capacity.
+	// PrepareImport tells an import what would stop it in one group, and can hold room for it under the origin's capacity and in its memory.
 	// It changes no row, and is safe to send again.
 	PrepareImport(context.Context, *PrepareImportRequest) (*PrepareImportResponse, error)
 	// Reopen has a group that an override has closed open writers and feed the regions again.

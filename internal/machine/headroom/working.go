@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"runtime"
 	"runtime/metrics"
 	"slices"
 	"time"
@@ -29,21 +30,47 @@ type Allowance struct {
 	Near bool
 	// ForFeeds is less than what rows may take, so that feeds alone never make it full. If it is negative, they should give that back.
 	ForFeeds int64
+	// ForRows is what rows may take before it is Full. AtMost is what it can take at all, and go on working. Both can be negative.
+	ForRows, AtMost int64
 }
 
 // WatchAllowance passes on each measurement, and keeps garbage within the memory, until ctx ends. It says nothing where the system does not tell.
 func WatchAllowance(ctx context.Context, tell func(Allowance)) {
 	room := NewRoom()
 	var last Allowance
+	lacksMemory := make(chan struct{})
+	go recountLive(ctx, lacksMemory)
 	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
 		pause = adjustEvery
 		if pools := poolsWithin(leastPause); len(pools) > 0 {
 			var forRows float64
 			last, forRows = allowanceOf(pools, reclaimableBytes(), last.Full)
 			tell(last)
-			pause = max(time.Duration(min(math.Abs(forRows)/fastestGrowth, adjustEvery.Seconds())*float64(time.Second)), leastPause)
+			if last.AtMost < -last.ForRows { // so about half of the working memory is taken
+				select {
+				case lacksMemory <- struct{}{}:
+				default:
+				}
+			}
+			pause = max(time.Duration(min(math.Abs(forRows)/fastestGrowth, math.Abs(float64(last.AtMost))/fastestGrowth, adjustEvery.Seconds())*float64(time.Second)), leastPause)
 		}
 		room.Measure()
+	}
+}
+
+// recountLive collects when asked, in a small part of the time. What was in flight at the last collection counts
+// as alive until the next, and a process whose writes wait for memory would not make the garbage that brings that on.
+func recountLive(ctx context.Context, asked <-chan struct{}) {
+	const leastBetween, partOfTime = time.Second, 50
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-asked:
+		}
+		began := clock.Now()
+		runtime.GC()
+		clock.Sleep(ctx, max(leastBetween, partOfTime*(clock.Now()-began)))
 	}
 }
 
@@ -58,17 +85,21 @@ func AwaitMargin(bytes int) {
 }
 
 func allowanceOf(pools []pool, reclaimable float64, wasFull bool) (a Allowance, forRows float64) {
-	forRows, forFeeds := math.Inf(1), math.Inf(1)
+	forRows, forFeeds, atMost := math.Inf(1), math.Inf(1), math.Inf(1)
 	for _, p := range pools {
 		working := workingOf(p)
 		left := p.free + reclaimable - marginOf(p) - working
 		forFeeds = min(forFeeds, left-working/2, max(p.free-reservedShare*p.total, 0))
+		atMost = min(atMost, left+working+dipInFlight*marginOf(p))
 		if wasFull {
 			left -= recoveredShare * working
 		}
 		forRows = min(forRows, left)
 	}
-	return Allowance{Full: forRows <= 0, Near: forRows < fastestGrowth*adjustEvery.Seconds(), ForFeeds: int64(forFeeds)}, forRows
+	return Allowance{
+		Full: forRows <= 0, Near: forRows < fastestGrowth*adjustEvery.Seconds(),
+		ForFeeds: int64(forFeeds), ForRows: int64(forRows), AtMost: int64(atMost),
+	}, forRows
 }
 
 // reclaimableBytes is the part of the heap that the last collection did not find alive. The collector gives it up as memory fills.

@@ -12,3 +12,6 @@ type Row struct {
 
 // Deleted reports whether r is a tombstone.
 func (r Row) Deleted() bool { return r.Value == nil }
+
+// MemoryOverhead is about what a row's key, version and place in the index take in a node's memory, in bytes.
+const MemoryOverhead = 32

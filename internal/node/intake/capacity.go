@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/entry"
 )
@@ -23,7 +24,7 @@ func (p *pass) capacityFlag(c *candidate) entry.Flags {
 	switch {
 	case c.Rows.Rollback:
 		return 0
-	case c.table.IsShortOfMemory != nil && c.table.IsShortOfMemory(int(c.Group)):
+	case c.table.IsShortOfMemory != nil && c.table.IsShortOfMemory(p.began, int(c.Group), c.Stamp.GetWriter()):
 		return entry.NoNewRows
 	case c.table.GroupCapacity == nil:
 		return 0
@@ -36,6 +37,27 @@ func (p *pass) capacityFlag(c *candidate) entry.Flags {
 		return 0
 	}
 	return entry.NoNewRows
+}
+
+// MostGrowth returns the memory that a batch takes if all its ids are new.
+func MostGrowth(b batch.Batch) int64 {
+	return int64(len(b.Values) + b.Len()*row.MemoryOverhead)
+}
+
+// checkMemory holds back a request that would add more to its group than a member can take. Its repeat adds nothing, once it has been applied.
+func (p *pass) checkMemory(c candidate) error {
+	if c.Rows == nil || c.table.Admit == nil {
+		return nil
+	}
+	b := batch.FromRows(c.table.ID, c.Rows)
+	if c.refusesNewIDs {
+		b.IDs, b.Values = nil, nil
+	}
+	if b.Len() == 0 {
+		return nil
+	}
+	of := p.ledgers[c.Group]
+	return c.table.Admit(p.began, int(c.Group), MostGrowth(b), func() int64 { return of.View().Growth(b) })
 }
 
 func countRefused(versions []uint64) (count int) {

@@ -30,8 +30,10 @@ type Table struct {
 	TakesAnyRows bool
 	// GroupCapacity returns the bytes of a group's rows at which the table takes no new ids there from a writer. It is nil for no limit.
 	GroupCapacity func(now time.Duration, group int, writer string) int64
-	// IsShortOfMemory reports whether the table takes no new ids in a group, for the sake of a member's memory. It is nil if it always does.
-	IsShortOfMemory func(group int) bool
+	// IsShortOfMemory reports whether the table takes no new ids from a writer in a group, for the sake of a member's memory. It is nil if it always does.
+	IsShortOfMemory func(now time.Duration, group int, writer string) bool
+	// Admit, unless nil, fails if a write must wait for memory. The write adds at most so many bytes, and growth finds out how many.
+	Admit func(now time.Duration, group int, most int64, growth func() int64) error
 }
 
 func (t *Table) flagsOf(request *freshetv1.PublishToGroupRequest) entry.Flags {

@@ -63,12 +63,15 @@ func (o *origin) PrepareImport(ctx context.Context, request *freshetv1.PrepareIm
 	case request.Finished:
 		o.reserved.end(clock.Now(), request.Writer)
 	case request.ReserveBytes != nil:
-		if err := o.reserved.hold(clock.Now(), request.Writer, request.GetReserveBytes()); err != nil {
+		if err := o.reserved.hold(clock.Now(), request.Writer, request.GetReserveBytes(), request.ReserveMemory); err != nil {
 			return nil, invalid(err)
 		}
 	}
 	reserved, _ := o.reserved.besides(clock.Now(), request.Writer)
-	response.RowBytes, response.ReservedBytes = uint64(l.View().RowBytes()), uint64(reserved)
+	response.RowBytes, response.ReservedBytes = uint64(l.View().RowBytes()), uint64(reserved.bytes)
+	if forRows, atMost, isKnown := o.memory.spareOfAllGroups(int(request.Group)); isKnown {
+		response.MemoryForRows, response.MemoryAtMost, response.ReservedMemory = &forRows, atMost, uint64(reserved.memory)
+	}
 	return response, nil
 }
 
@@ -91,7 +94,8 @@ func (o *origin) capacityTrouble() error {
 	if file.Origin.Capacity == 0 {
 		return nil
 	}
-	reserved, _ := o.reserved.besides(clock.Now(), "")
+	held, _ := o.reserved.besides(clock.Now(), "")
+	reserved := held.bytes
 	var share float64
 	for group := range *o.terms.Load() {
 		taken := o.ledgers[group].View().RowBytes() + groupShare(o.shape, int(group), reserved)

@@ -46,11 +46,13 @@ func (v *view) Table(name string) *intake.Table {
 	}
 	settings, _ := v.file.RecordedTable(v.recorded, name) // it fails only for a table that is not recorded
 	table := &intake.Table{
-		Config: settings, ID: settings.ID(),
+		Config: settings, ID: settings.ID(), Admit: v.memory.admit,
 		TakesAnyRows: !v.recorded.HasReleases() || v.recorded.IsLive(catalog.ReleaseOf(name)) && !v.recorded.StateOfTable(name).Ended(),
 	}
 	if !table.ID.Dense() { // a tower and its layout are a few rows, which every ranker needs
-		table.IsShortOfMemory = v.memory.refusesNewIDs
+		table.IsShortOfMemory = func(now time.Duration, group int, writer string) bool {
+			return v.memory.refusesNewIDs(now, group, writer, v.reserved)
+		}
 	}
 	if capacity := capacityFor(v.file.Origin.Capacity, v.recorded, name); capacity > 0 && !table.ID.Dense() {
 		table.GroupCapacity = func(now time.Duration, group int, writer string) int64 {

@@ -1,6 +1,6 @@
 package origin
 
-// An import that has been found to fit holds room under the capacity until it ends, so that nothing else can take that room halfway.
+// An import that has been found to fit holds room under the capacity and in memory until it ends, so that nothing else can take that room halfway.
 // Only leaders' memory has the reservations. An import renews its own every second, and at once if a new leader refuses an id.
 
 import (
@@ -23,10 +23,12 @@ const (
 	mostReservedBytes = math.MaxInt64 / mostReservations
 )
 
+// reservedRoom is for all groups together: the bytes of rows' values, and the memory that a copy of those rows takes.
+type reservedRoom struct{ bytes, memory int64 }
+
 type reservation struct {
 	writer string
-	// bytes is for all groups together.
-	bytes  int64
+	reservedRoom
 	endsAt time.Duration
 }
 
@@ -48,7 +50,7 @@ func (r *reservations) others(now time.Duration, writer string) []reservation {
 	return slices.DeleteFunc(slices.Clone(r.all()), func(held reservation) bool { return held.writer == writer || held.endsAt <= now })
 }
 
-func (r *reservations) hold(now time.Duration, writer string, bytes uint64) error {
+func (r *reservations) hold(now time.Duration, writer string, bytes, memory uint64) error {
 	if writer == "" || len(writer) > entry.MaxWriterBytes {
 		return errors.New("writer: give the name under which the rows are published")
 	}
@@ -58,7 +60,8 @@ func (r *reservations) hold(now time.Duration, writer string, bytes uint64) erro
 	if len(list) >= mostReservations {
 		return fmt.Errorf("%d imports are running already: wait for some to end", len(list))
 	}
-	r.list.Store(new(append(list, reservation{writer, int64(min(bytes, mostReservedBytes)), now + reservationLasts})))
+	room := reservedRoom{int64(min(bytes, mostReservedBytes)), int64(min(memory, mostReservedBytes))}
+	r.list.Store(new(append(list, reservation{writer, room, now + reservationLasts})))
 	return nil
 }
 
@@ -69,17 +72,18 @@ func (r *reservations) end(now time.Duration, writer string) {
 }
 
 // besides returns what other writers hold, and reports whether this one holds any room.
-func (r *reservations) besides(now time.Duration, writer string) (bytes int64, hasOwn bool) {
+func (r *reservations) besides(now time.Duration, writer string) (others reservedRoom, hasOwn bool) {
 	for _, held := range r.all() {
 		switch {
 		case held.endsAt <= now:
 		case held.writer == writer:
 			hasOwn = true
 		default:
-			bytes += held.bytes
+			others.bytes += held.bytes
+			others.memory += held.memory
 		}
 	}
-	return bytes, hasOwn
+	return others, hasOwn
 }
 
 // leftOf returns how much of a capacity the rows may take before a writer's new ids are refused.
@@ -88,5 +92,5 @@ func (r *reservations) leftOf(capacity int64, now time.Duration, writer string) 
 	if hasOwn {
 		return math.MaxInt64
 	}
-	return max(capacity-reserved, 0)
+	return max(capacity-reserved.bytes, 0)
 }

@@ -16,8 +16,8 @@ func TestAReservationTakesOthersRoomUntilItEnds(t *testing.T) {
 			t.Errorf("at %v, %s has %d bytes, want %d", now, writer, got, want)
 		}
 	}
-	for _, held := range []reservation{{"first", 60, 0}, {"first", 30, 0}, {"second", 20, time.Second}} {
-		if err := r.hold(held.endsAt, held.writer, uint64(held.bytes)); err != nil {
+	for _, held := range []reservation{{"first", reservedRoom{bytes: 60}, 0}, {"first", reservedRoom{bytes: 30}, 0}, {"second", reservedRoom{bytes: 20}, time.Second}} {
+		if err := r.hold(held.endsAt, held.writer, uint64(held.bytes), 0); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/agreedtime"
 	"github.com/larkfeed/freshet/internal/publishing/entry"
@@ -91,10 +93,32 @@ func (s *rollbackService) examineUndoLog(ctx context.Context, view ledger.View, 
 	}
 	counts, err := view.Count(source, query)
 	response.Tables = map[uint64]*freshetv1.RollbackCounts{}
+	var total ledger.Counts
 	for table, counted := range counts {
 		response.Tables[uint64(table)] = describeCounts(*counted)
+		total = total.Plus(*counted)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return o.checkMemoryForRollback(number, total, func() (int64, error) { return view.PeakOfRollback(source, query) })
+}
+
+// checkMemoryForRollback refuses one that would wait for memory halfway. It calls peak only if the group has no room for all the rows as new ones.
+func (o *origin) checkMemoryForRollback(number int, total ledger.Counts, peak func() (int64, error)) error {
+	const passingShortage = 1 << 20 // which rows in flight can cause, and which a rollback can wait out
+	spare := max(o.memory.spare(number).AtMost, 0)
+	allowed := max(spare, passingShortage)
+	if int64(total.Bytes+total.Restored*row.MemoryOverhead) <= allowed {
+		return nil
+	}
+	needed, err := peak()
+	if err != nil || needed <= allowed {
+		return err
+	}
+	return refusal("group %d would bring back %s of deleted rows, and has memory for only %s: "+
+		"give the origin nodes more, or import an export. If the rows were deleted just now, try again once their memory is back",
+		number, humanize.Bytes(uint64(needed)), humanize.Bytes(uint64(spare)))
 }
 
 // checkClock refuses a group whose versions are not dated by our time, as when all nodes were last run with clocks that were ahead.
@@ -126,6 +150,9 @@ func (s *rollbackService) restoreSome(ctx context.Context, view ledger.View, req
 		return nil, err
 	}
 	s.pages.keep(reader, counts == ledger.Counts{})
+	if err := o.memory.admit(clock.Now(), number, int64(len(entry)), func() int64 { return view.GrowthOfRestore(entry) }); err != nil {
+		return nil, err
+	}
 	_, err = o.proposeAndWait(ctx, number, entry)
 	return describeCounts(counts), err
 }

@@ -84,7 +84,7 @@ func (r *rollbackRun) stepBytes() int {
 func (r *rollbackRun) step(ctx context.Context, number, granted int) restoreStep {
 	request := groupRequest(number, freshetv1.RollBackGroupRequest_STEP_RESTORE, r.record)
 	request.MaxBytes = uint32(granted)
-	answer, err := r.service.askGroup(ctx, request)
+	answer, err := r.service.askGroup(ctx, request, r.noteTrouble)
 	if err != nil {
 		return restoreStep{err: err}
 	}

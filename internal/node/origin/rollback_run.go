@@ -88,10 +88,14 @@ func (r *rollbackRun) advance(ctx context.Context) {
 		if err == nil {
 			return
 		}
-		r.mu.Lock()
-		r.trouble = status.Convert(err).Message()
-		r.mu.Unlock()
+		r.noteTrouble(err)
 	}
+}
+
+func (r *rollbackRun) noteTrouble(err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.trouble = status.Convert(err).Message()
 }
 
 func (r *rollbackRun) failed(cause error) ledger.Rollback {
@@ -189,17 +193,21 @@ func (s *rollbackService) askGroups(ctx context.Context, step freshetv1.RollBack
 	calls, ctx := errgroup.WithContext(ctx)
 	for number := range answers {
 		calls.Go(func() (err error) {
-			answers[number], err = s.askGroup(ctx, groupRequest(number, step, r))
+			answers[number], err = s.askGroup(ctx, groupRequest(number, step, r), func(error) {})
 			return err
 		})
 	}
 	return answers, calls.Wait()
 }
 
-func (s *rollbackService) askGroup(ctx context.Context, request *freshetv1.RollBackGroupRequest) (answer *freshetv1.RollBackGroupResponse, err error) {
+// askGroup tells waits of each time that the group has no room for the step, and then asks again.
+func (s *rollbackService) askGroup(ctx context.Context, request *freshetv1.RollBackGroupRequest, waits func(error)) (answer *freshetv1.RollBackGroupResponse, err error) {
 	err = s.origin.leaders.Do(ctx, int(request.Group), func(ctx context.Context, leader *grpc.ClientConn) (err error) {
 		asked := s.origin.time.now()
 		answer, err = freshetv1.NewRollbackServiceClient(leader).RollBackGroup(ctx, request)
+		if status.Code(err) == codes.ResourceExhausted {
+			waits(err)
+		}
 		if err != nil || answer.Version == 0 {
 			return err
 		}

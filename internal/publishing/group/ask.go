@@ -96,6 +96,9 @@ func (g *group) question(now time.Duration) *question {
 		g.alsoRestarted = nodeRun{}
 	}
 	q := &question{Start: g.node.start, At: now, RequestedID: g.requestedID, Seen: g.known, AlsoRestarted: g.alsoRestarted, Room: g.node.room}
+	if q.Room != roomUnknown {
+		q.Spare = g.node.spare
+	}
 	if m := g.member; m != nil {
 		q.Silent = m.admission == silent
 		q.Log, q.Subject = m.proof.excerpt(), m.proof.subject()

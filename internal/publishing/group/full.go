@@ -27,6 +27,10 @@ func (n *Node) SetFull(full bool) {
 		return
 	}
 	n.full = full
+	n.tellMembersSoon()
+}
+
+func (n *Node) tellMembersSoon() {
 	for _, g := range n.groups {
 		if g.member != nil {
 			g.askAt = 0

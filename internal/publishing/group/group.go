@@ -50,6 +50,8 @@ type group struct {
 	busyAt map[string]time.Duration
 	// fullUntil has the other nodes that have said that they are short of memory; see full.go.
 	fullUntil map[string]time.Duration
+	// spares has what other nodes last said that they can take; see spare_memory.go.
+	spares map[string]heardSpare
 	// changedAt is the last time that the member had a leader, or that something happened which may lead to one.
 	changedAt time.Duration
 	// waiting is why the node cannot take part, in words.

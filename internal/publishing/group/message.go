@@ -48,8 +48,9 @@ type question struct {
 	// Busy makes this the reply of a node that is running, but cannot answer yet.
 	// An answer with nothing in it would pass for an empty folder's.
 	Busy bool `json:",omitempty"`
-	// Room is that of the asker's memory. See full.go.
-	Room room `json:",omitempty"`
+	// Room and Spare are those of the asker's memory. See full.go.
+	Room  room       `json:",omitempty"`
+	Spare *nodeSpare `json:",omitempty"`
 	// Fitness is the asker's account of itself, if that is new. It rides on a question
 	// and not on an answer, so that it reaches a node whose own messages do not get out.
 	Fitness *fitness.Report `json:",omitempty"`

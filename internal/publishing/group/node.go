@@ -50,6 +50,8 @@ type Node struct {
 	// full is from SetFull, and room is what the node says of it.
 	full bool
 	room room
+	// spare is from SetSpareMemory, and nil if the node cannot tell.
+	spare *nodeSpare
 	// relays is from SetRelays.
 	relays Relays
 	// damagedLogInTheWay says that the disk cannot keep a damaged log beside the rows that are set aside from it.
@@ -91,7 +93,8 @@ func Open(now time.Duration, options Options) (*Node, error) {
 	for number, machine := range options.Machines {
 		g := &group{
 			node: n, number: number, machine: machine, log: options.Log.With("group", number),
-			answers: map[string]heard{}, busyAt: map[string]time.Duration{}, fullUntil: map[string]time.Duration{}, lost: contents.Quarantined,
+			answers: map[string]heard{}, busyAt: map[string]time.Duration{}, fullUntil: map[string]time.Duration{}, spares: map[string]heardSpare{},
+			lost: contents.Quarantined,
 		}
 		g.auditAt = now + options.AuditEvery
 		n.groups = append(n.groups, g)

@@ -58,6 +58,7 @@ func (g *group) answerQuestion(now time.Duration, from string, q *question) {
 	}
 	g.noteRestarts(now, from, q)
 	g.noteRoom(now, from, q.Room)
+	g.noteSpare(now, from, q.Spare)
 	reply := func(now time.Duration, confirmed bool) {
 		a := g.standing(now)
 		a.Start, a.AskedAt, a.Confirmed = q.Start, q.At, confirmed

@@ -3,10 +3,9 @@ package pacing
 import (
 	"math"
 	"time"
-)
 
-// RowMemoryOverhead is about what a row's key, version and place in the index take in a node's memory, in bytes.
-const RowMemoryOverhead = 32
+	"github.com/larkfeed/freshet/internal/model/row"
+)
 
 // standby has the two further limits on a release that is live nowhere: its share of the links, and the nodes' memory.
 type standby struct {
@@ -37,7 +36,7 @@ func (p *Pacer) standbyRoom(now time.Duration, regions []Region, request Request
 		for _, region := range regions {
 			inFlight = max(inFlight, p.grantedAfter(region, region.CompleteAt))
 		}
-		linkBytesPerMemoryByte := float64(request.LinkBytesPerRow()) / float64(request.RowBytes+RowMemoryOverhead)
+		linkBytesPerMemoryByte := float64(request.LinkBytesPerRow()) / float64(request.RowBytes+row.MemoryOverhead)
 		free := p.standby.memory*linkBytesPerMemoryByte - inFlight
 		if free < bytes {
 			bytes, tightest = free, "memory in "+p.standby.site

@@ -3,6 +3,8 @@ package pacing
 import (
 	"testing"
 	"time"
+
+	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 func TestAStandbyReleaseKeepsToItsShare(t *testing.T) {
@@ -20,7 +22,7 @@ func TestAStandbyReleaseKeepsToItsShare(t *testing.T) {
 func TestOnlyAStandbyReleaseWaitsForMemory(t *testing.T) {
 	p := New()
 	p.Observe(target, bound, []Region{regionAt("europe", time.Hour, linkRate)})
-	p.ObserveMemory("europe", 99.5*(rowBytes+RowMemoryOverhead))
+	p.ObserveMemory("europe", 99.5*(rowBytes+row.MemoryOverhead))
 	p.Reserve(time.Hour, Request{Load: 1})
 	request := Request{Load: 1, Rows: 1000, RowBytes: rowBytes, Standby: true}
 	for _, want := range []int{100, 0} { // the first rows are in flight, and no report shows them yet

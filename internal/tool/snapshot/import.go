@@ -123,7 +123,7 @@ type importer struct {
 	// pace is nil unless the cluster paces the import.
 	pace      *client.Load
 	salvageID uint64
-	// room is nil unless the origin's capacity applies.
+	// room is nil for a salvage.
 	room *room
 	// fileBytes is the size of all the rows, as the files have them.
 	fileBytes int64

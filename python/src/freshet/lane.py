@@ -260,7 +260,7 @@ class Lane:
         self._fenced = False  # the group has refused this epoch, so no copy of any part can land
         self._sending = True  # until stop_sending
         self._closed = False
-        #: Why the origin was last unavailable, unless it has acknowledged a part since.
+        #: Why the origin was last unavailable or had no room, unless it has acknowledged a part since.
         self.unavailable: str | None = None
 
     def push(self, part: Part, *, may_overflow: bool = False, passage: Passage | None = None) -> None:
@@ -469,7 +469,7 @@ class Lane:
 
     def _take_error(self, error: grpc.RpcError) -> None:
         self._note_expiry(error)
-        if error.code() == grpc.StatusCode.UNAVAILABLE:
+        if error.code() in (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.RESOURCE_EXHAUSTED):
             self.unavailable = error.details()
         if not transient(error):
             self._refuse(error)

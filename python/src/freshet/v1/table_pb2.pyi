@@ -99,32 +99,40 @@ class NoteComparisonResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class PrepareImportRequest(_message.Message):
-    __slots__ = ("group", "tables", "writer", "reserve_bytes", "finished")
+    __slots__ = ("group", "tables", "writer", "reserve_bytes", "finished", "reserve_memory")
     GROUP_FIELD_NUMBER: _ClassVar[int]
     TABLES_FIELD_NUMBER: _ClassVar[int]
     WRITER_FIELD_NUMBER: _ClassVar[int]
     RESERVE_BYTES_FIELD_NUMBER: _ClassVar[int]
     FINISHED_FIELD_NUMBER: _ClassVar[int]
+    RESERVE_MEMORY_FIELD_NUMBER: _ClassVar[int]
     group: int
     tables: _containers.RepeatedScalarFieldContainer[str]
     writer: str
     reserve_bytes: int
     finished: bool
-    def __init__(self, group: _Optional[int] = ..., tables: _Optional[_Iterable[str]] = ..., writer: _Optional[str] = ..., reserve_bytes: _Optional[int] = ..., finished: bool = ...) -> None: ...
+    reserve_memory: int
+    def __init__(self, group: _Optional[int] = ..., tables: _Optional[_Iterable[str]] = ..., writer: _Optional[str] = ..., reserve_bytes: _Optional[int] = ..., finished: bool = ..., reserve_memory: _Optional[int] = ...) -> None: ...
 
 class PrepareImportResponse(_message.Message):
-    __slots__ = ("stopped_tables", "closed", "capacity", "row_bytes", "reserved_bytes")
+    __slots__ = ("stopped_tables", "closed", "capacity", "row_bytes", "reserved_bytes", "memory_for_rows", "memory_at_most", "reserved_memory")
     STOPPED_TABLES_FIELD_NUMBER: _ClassVar[int]
     CLOSED_FIELD_NUMBER: _ClassVar[int]
     CAPACITY_FIELD_NUMBER: _ClassVar[int]
     ROW_BYTES_FIELD_NUMBER: _ClassVar[int]
     RESERVED_BYTES_FIELD_NUMBER: _ClassVar[int]
+    MEMORY_FOR_ROWS_FIELD_NUMBER: _ClassVar[int]
+    MEMORY_AT_MOST_FIELD_NUMBER: _ClassVar[int]
+    RESERVED_MEMORY_FIELD_NUMBER: _ClassVar[int]
     stopped_tables: _containers.RepeatedScalarFieldContainer[str]
     closed: bool
     capacity: int
     row_bytes: int
     reserved_bytes: int
-    def __init__(self, stopped_tables: _Optional[_Iterable[str]] = ..., closed: bool = ..., capacity: _Optional[int] = ..., row_bytes: _Optional[int] = ..., reserved_bytes: _Optional[int] = ...) -> None: ...
+    memory_for_rows: int
+    memory_at_most: int
+    reserved_memory: int
+    def __init__(self, stopped_tables: _Optional[_Iterable[str]] = ..., closed: bool = ..., capacity: _Optional[int] = ..., row_bytes: _Optional[int] = ..., reserved_bytes: _Optional[int] = ..., memory_for_rows: _Optional[int] = ..., memory_at_most: _Optional[int] = ..., reserved_memory: _Optional[int] = ...) -> None: ...
 
 class DropRequest(_message.Message):
     __slots__ = ("table", "group", "release")
