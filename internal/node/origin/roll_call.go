@@ -26,10 +26,16 @@ func (e *expirer) callRolls(ctx context.Context, term uint64) {
 	for clock.Sleep(ctx, rollCallEvery) && (*o.terms.Load())[0] == term {
 		missing, changes := map[row.Table][]string{}, [][]byte{}
 		clocks := o.ledgers[0].ExpiryClocks()
-		reports := e.reportsByTable(clocks)
+		reports, trainedAt := e.reportsByTable(clocks), map[row.Table]time.Duration{}
+		for _, table := range *e.agreed.Load() {
+			trainedAt[table.id] = table.trainedAt
+		}
 		for table, logged := range clocks {
 			if calls[table] == nil {
 				calls[table] = expiry.NewRollCall(clock.Now())
+			}
+			if at := trainedAt[table]; at != 0 {
+				calls[table].NoteTraining(at)
 			}
 			var next expiry.Roster
 			if missing[table], next = calls[table].Take(clock.Now(), logged, reports[table]); next.Revision != logged.Roster.Revision {

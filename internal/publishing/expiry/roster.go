@@ -12,7 +12,8 @@ const longestSilence = 15 * time.Second
 // Roster has the mirrors that train a table. Only group 0's Clock has any.
 //
 // A dead mirror's rows look like idle ids, so the table's clocks stop while a mirror is missing: it is silent, and one that ran
-// beside it goes on. Once none of those does, the job has been restarted without it, as by a reshard, and it is forgotten.
+// beside it goes on. Once only later ones do, the job has been restarted without it, as by a reshard, and it is forgotten.
+// If all are silent and a plain publisher goes on, all are missing.
 // journal/bugs/1250-expired-rows-and-restarts.md has the reasons.
 type Roster struct {
 	Revision uint64
@@ -54,10 +55,14 @@ func (r Roster) Without(writers []string) Roster {
 type RollCall struct {
 	// The leader has been listening since began. No mirror has joined after lastJoining.
 	began, lastJoining time.Duration
+	trainedAt          time.Duration
 }
 
 // NewRollCall must be called after the leader's term has begun.
 func NewRollCall(now time.Duration) *RollCall { return &RollCall{began: now, lastJoining: now} }
+
+// NoteTraining takes the time of the table's latest publish, by any writer.
+func (c *RollCall) NoteTraining(at time.Duration) { c.trainedAt = at }
 
 // Take returns the writers that are missing, and the roster that the log should have. That is a new revision if it differs.
 func (c *RollCall) Take(now time.Duration, clock Clock, reports map[string]Report) (missing []string, next Roster) {
@@ -69,9 +74,10 @@ func (c *RollCall) Take(now time.Duration, clock Clock, reports map[string]Repor
 	// Nobody is forgotten until every mirror has had the time to find a new leader.
 	hasListened := now-c.began > patience
 	var newest, oldestRunning uint64
-	listed := map[string]uint64{}
+	listed, lastHeard := map[string]uint64{}, c.began
 	for _, m := range logged.Mirrors {
 		listed[m.Writer], newest = m.Epoch, max(newest, m.Joined)
+		lastHeard = max(lastHeard, reports[m.Writer].At)
 		if isRunning(m) {
 			oldestRunning = min(cmp.Or(oldestRunning, m.Joined), m.Joined)
 		}
@@ -87,7 +93,7 @@ func (c *RollCall) Take(now time.Duration, clock Clock, reports map[string]Repor
 			if report.At > c.lastJoining {
 				m.Saw = max(m.Saw, newest)
 			}
-		case oldestRunning == 0: // All are silent, and any of them may return.
+		case oldestRunning == 0 && c.trainedAt <= lastHeard+patience: // All are silent, and the clock stands by itself.
 		case oldestRunning <= m.Saw:
 			missing = append(missing, m.Writer)
 		case hasListened:

@@ -93,6 +93,17 @@ func TestAMirrorThatDiesWhileAllAreCutOffIsMissingAfterwards(t *testing.T) {
 	j.expect(2, "b")
 }
 
+func TestMirrorsThatAreAllSilentAreMissingOnceAPlainPublisherGoesOn(t *testing.T) {
+	j := newJob(t, "dead")
+	clear(j.running)
+	j.call.NoteTraining(j.now + 2*time.Second) // its own last rows
+	j.expect(1)
+	j.call.NoteTraining(j.now)
+	j.expect(1, "dead")
+	j.running["renamed"] = 1
+	j.expect(1)
+}
+
 func TestANewLeaderThatHearsANewcomerFirstForgetsNobody(t *testing.T) {
 	j := newJob(t, "a", "dead")
 	j.running = map[string]uint64{"a": 1, "newcomer": 1}
