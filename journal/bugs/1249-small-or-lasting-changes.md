@@ -32,7 +32,13 @@ Only sending the trainer's values serves both rightly. That is what `persistent=
 When a new trainer has other buffers, it drops the tags of older weights, so that no ranker joins the two. A ranker that starts just then is told to try again.
 
 **Tests.** `test_unsaved_buffers.py` replaces `test_sketches.py`, with the same constants and casts, on a real cluster. Six of its cases failed without the fix. `test_a_large_buffer_that_differs_in_one_place_is_refused_or_mended` replaces the expected failure: 0.01 is refused, and 0.001 is mended.
-A mask of -1e9 that is 1% larger was refused, and is now given the trainer's values.
+
+A model that had not written them compared those tests with the deleted ones. Both replacements were weaker, and it made them as strict.
+
+| deleted | replacement | what had been eased |
+|---|---|---|
+| `test_a_cast_is_no_change_and_other_values_are` | `test_a_cast_is_no_change_and_other_values_are_not_served` | A mask of -1e9 that is 1% larger was given the trainer's values, since the comparison cut all values off at float16's limit. It now does so only beside a float16, and that mask is refused again. The test also checks what is served after a trainer's cast. |
+| `test_sines_from_another_device_are_alike_and_one_other_value_is_not` | `test_sines_from_another_device_are_mended_and_one_other_value_is_refused`, which is new | No test had one wrong value in a table from *another* device. The code was right. |
 
 ## The noise
 

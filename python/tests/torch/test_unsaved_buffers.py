@@ -68,14 +68,15 @@ CONSTANTS = {
 def test_a_cast_is_no_change_and_other_values_are_not_served(train, name):
     constant = CONSTANTS[name]
     for dtype in torch.float16, torch.bfloat16, torch.float64:
-        train(constant.to(dtype))(constant)
+        served = train(constant.to(dtype))(constant)
+        assert torch.equal(served, constant) or torch.equal(served, constant.to(dtype).float())
     served = train(constant)
     for dtype in torch.float16, torch.bfloat16, torch.float64:
         assert torch.equal(served(constant.to(dtype)), constant.to(dtype))
     for other in torch.zeros_like(constant), constant[None]:
         with pytest.raises(ValueError, match=OTHER_VALUES):
             served(other)
-    if "mask" in name:
+    if name == "mask":
         assert torch.equal(served(1.01 * constant), constant)
     else:
         with pytest.raises(ValueError, match=OTHER_VALUES):
@@ -88,6 +89,15 @@ def test_a_large_buffer_that_differs_in_one_place_is_refused_or_mended(train):
     theirs[7, 7] += 0.001
     assert torch.equal(served(theirs), ours)
     theirs[7, 7] += 0.009
+    with pytest.raises(ValueError, match=OTHER_VALUES):
+        served(theirs)
+
+
+def test_sines_from_another_device_are_mended_and_one_other_value_is_refused(train):
+    ours, theirs = sines(torch.float32), sines(torch.float64)
+    served = train(ours)
+    assert torch.equal(served(theirs), ours)
+    theirs[7, 7] += 0.1
     with pytest.raises(ValueError, match=OTHER_VALUES):
         served(theirs)
 
@@ -129,9 +139,24 @@ def test_a_ranker_may_fill_a_buffer_from_each_load_of_its_weights(train, reader)
     assert ranker() == ranker.model.bias
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="1961: its values are too large to send")
 def test_a_wide_table_of_sines_from_another_device_is_served(train):
-    train(sines(torch.float32, 5000, 512))(sines(torch.float64, 5000, 512))
+    ours = sines(torch.float32, 5000, 768)
+    assert torch.equal(train(ours)(sines(torch.float64, 5000, 768)), ours)
+
+
+@pytest.fixture
+def little_room(monkeypatch):
+    monkeypatch.setattr("freshet.torch.unsaved.room_for_buffers", lambda _: 1 << 20)
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="1961: its values are too large to send")
+def test_a_table_of_sines_that_is_too_large_to_send_is_served(train, little_room):
+    train(sines(torch.float32))(sines(torch.float64))
+
+
+def test_values_that_were_published_as_one_byte_to_a_weight_are_read(train, monkeypatch):
+    monkeypatch.setattr("freshet.torch.layout._packed", lambda _, row: torch.tensor(list(row)).float().numpy())
+    assert train(torch.tensor([1.003]))(torch.ones(1)) == torch.tensor([1.003])
 
 
 def test_values_that_the_region_lacks_are_waited_for_and_a_restart_sends_them_again(train, publisher, eventually):
@@ -151,7 +176,7 @@ def test_values_that_the_region_lacks_are_waited_for_and_a_restart_sends_them_ag
     eventually(lambda: served(theirs) == ours)
 
 
-def test_a_buffer_that_is_too_large_to_send_must_be_equal(train):
+def test_a_buffer_that_is_too_large_to_send_must_be_equal(train, little_room):
     ours = torch.rand(1_500_000)
     served, theirs = train(ours), ours.clone()
     served(ours.bfloat16())

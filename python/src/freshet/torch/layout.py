@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import functools
 import itertools
+import math
 import secrets
 import sys
 import threading
@@ -225,7 +226,24 @@ def tags_in(row: NDArray[np.float32] | None) -> list[bytes]:
 
 
 def bytes_in(row: NDArray[np.float32] | None) -> bytes:
+    """Each weight is one byte, unless they are below zero, as `_packed` makes them."""
+    if row is not None and (row[:1] <= -1).any():
+        return (-1 - row).astype("<u4").view(np.uint8).reshape(-1, 4)[:, :3].tobytes()
     return b"" if row is None else np.rint(row).clip(0, 255).astype(np.uint8).tobytes()
+
+
+def room_for_buffers(table: Table) -> int:
+    """How many bytes their row can have, and be no larger than 32 MiB."""
+    return 24 << 20 if table.format is Format.FP32 else 16 << 20
+
+
+def _packed(table: Table, row: bytes) -> NDArray[np.float32]:
+    """A float32 holds every whole number up to 2^24, and so three bytes."""
+    if table.format is not Format.FP32:
+        return np.frombuffer(row, np.uint8).astype(np.float32)
+    words = np.zeros((math.ceil(len(row) / 3), 4), np.uint8)
+    words[:, :3].flat[: len(row)] = np.frombuffer(row, np.uint8)
+    return -1 - words.view("<u4")[:, 0].astype(np.float32)
 
 
 class LayoutRow:
@@ -282,15 +300,14 @@ class LayoutRow:
             tags = new  # Older weights must not be loaded with these buffers.
         if self._buffers() and (has_others or not self._recorded):
             place = buffers_id(self._table, publisher._partitions)
-            if bytes_in(self._read(publisher, withdrawn, place)) != self._buffers():
-                self._write(publisher, withdrawn, place, self._buffers())
+            if not bytes_in(self._read(publisher, withdrawn, place)).startswith(self._buffers()):
+                self._write(publisher, withdrawn, place, _packed(self._table, self._buffers()))
         self._recorded = recorded
         pieces = record.join(record.following(earlier, recorded), tags[-kept * len(new) :])
-        self._write(publisher, withdrawn, id, b"".join(pieces))
+        self._write(publisher, withdrawn, id, np.frombuffer(b"".join(pieces), np.uint8).astype(np.float32))
 
-    def _write(self, publisher: Publisher, withdrawn: threading.Event, id: int, row: bytes) -> None:
-        batch = _listing(self._table, id, np.frombuffer(row, np.uint8))
-        publisher.submit_batch(dataclasses.replace(batch, withdrawn=withdrawn)).wait()
+    def _write(self, publisher: Publisher, withdrawn: threading.Event, id: int, row: NDArray[np.float32]) -> None:
+        publisher.submit_batch(dataclasses.replace(_listing(self._table, id, row), withdrawn=withdrawn)).wait()
 
     def _list(self, publisher: Publisher, withdrawn: threading.Event) -> None:
         pause = 0.0

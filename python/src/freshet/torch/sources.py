@@ -317,7 +317,7 @@ class Layers:
         self._digest = layout.digest
         self._integers = {name: tensor.to("cpu", copy=True) for name, tensor in _integer_buffers(layout).items()}
         layout.check_format(table)
-        self.unsaved = unsaved = UnsavedBuffers(table.name, module, mirrored)
+        self.unsaved = unsaved = UnsavedBuffers(table, module, mirrored)
         self.description: Description = LayoutRow(
             table, layout, lambda: {**trained_with(), **unsaved.described()[0]}, lambda: unsaved.described()[1]
         )

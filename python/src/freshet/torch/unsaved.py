@@ -15,13 +15,12 @@ import xxhash
 from torch import nn
 
 from freshet.errors import FreshetError
+from freshet.table import Table
 from freshet.torch.copies import Constant
-from freshet.torch.layout import Layout, unwrapped
+from freshet.torch.layout import Layout, room_for_buffers, unwrapped
 from freshet.torch.record import Facts, Record, buffers_in, with_buffers
 from freshet.torch.writes import is_plain
 
-#: The most compressed bytes in the row of values, each of which takes a weight. The smallest buffers go first.
-_MOST_SENT = 4 << 20
 #: A buffer that is further than this share of its largest value from the trainer's was built in another way. It is
 #: refused, since it would be served as it is with imported weights, which come with no buffers.
 _NEAR = 2.0**-7
@@ -32,8 +31,9 @@ _FLOATS = torch.float64, torch.float32, torch.float16, torch.bfloat16
 class UnsavedBuffers:
     """They must stay as they were at attach, apart from those that the trainer says no ranker needs."""
 
-    def __init__(self, table: str, tower: nn.Module, mirrored: Collection[nn.Module]) -> None:
-        self.table = table.partition("@")[0]
+    def __init__(self, table: Table, tower: nn.Module, mirrored: Collection[nn.Module]) -> None:
+        self.table = table.name.partition("@")[0]
+        self._room = room_for_buffers(table)  # for compressed values. The smallest buffers go first.
         #: Each as the table's name, a dot and the buffer's path.
         self.left_out: set[str] = set()
         self._tower, self._mirrored = tower, mirrored
@@ -60,7 +60,7 @@ class UnsavedBuffers:
                 digests = {str(kind): xxhash.xxh3_64_hexdigest(_bytes_of(tensor, kind)) for kind in kinds}
                 facts[key] = {"shape": list(tensor.shape), "digests": digests}
                 packed = b"" if kinds == [torch.long] else zlib.compress(_bytes_of(tensor, kinds[0]), 1)
-                if 0 < len(packed) <= _MOST_SENT - len(row):
+                if 0 < len(packed) <= self._room - len(row):
                     facts[key]["place"] = [len(row), len(row := row + packed)]
             self._described = with_buffers(facts), row
         return self._described
@@ -102,12 +102,13 @@ def buffers_to_load(
 
 
 def _is_near(buffer: torch.Tensor, values: torch.Tensor) -> bool:
-    """A mask's -1e9 is an infinity in float16, so values are cut off where that type ends."""
+    """A mask's -1e9 is an infinity in float16, so values are cut off where the narrower of their types ends."""
     if (buffer.is_floating_point(), buffer.is_complex()) != (values.is_floating_point(), values.is_complex()):
         return False
     wide = torch.complex128 if values.is_complex() else torch.float64
     flat = (each.detach().to("cpu", wide).flatten().view(torch.float64) for each in (buffer, values))
-    ours, theirs = (each.nan_to_num().clamp(-6e4, 6e4) for each in flat)
+    limit = 6e4 if torch.float16 in (buffer.dtype, values.dtype) else 3e38
+    ours, theirs = (each.nan_to_num().clamp(-limit, limit) for each in flat)
     return bool((ours - theirs).abs().max() <= _NEAR * theirs.abs().max())
 
 
