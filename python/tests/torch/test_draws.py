@@ -54,10 +54,16 @@ class Subclass(torch.Tensor):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=torch._dynamo.exc.Unsupported, reason="1820: Dynamo sees the wrapper")
 @pytest.mark.parametrize("how", ["on a subclass", "through the class"])
 def test_any_draw_can_be_compiled_as_one_graph(how):
     if how == "on a subclass":
         torch.compile(lambda x: x.normal_(), backend="eager", fullgraph=True)(torch.ones(8).as_subclass(Subclass))
     else:
         torch.compile(lambda x: torch.Tensor.normal_(x), backend="eager", fullgraph=True)(torch.ones(8))
+    assert "normal_" in vars(torch.Tensor)  # Draws are heard again.
+
+
+@pytest.mark.xfail(strict=True, raises=torch._dynamo.exc.Unsupported, reason="1820: a reset drops Dynamo's callbacks")
+def test_any_draw_can_be_compiled_after_a_reset_of_the_compiler():
+    torch.compiler.reset()
+    torch.compile(lambda x: torch.Tensor.normal_(x), backend="eager", fullgraph=True)(torch.ones(8))

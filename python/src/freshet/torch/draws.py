@@ -8,8 +8,12 @@ from typing import Any
 
 import torch
 from torch import nn
+from torch._dynamo.callback import callback_handler
 
 from freshet.torch.writes import is_plain
+
+#: The wrappers, while Dynamo compiles.
+_hidden: dict[str, object] = {}
 
 
 class DrawWatch:
@@ -27,6 +31,7 @@ class DrawWatch:
         """A buffer is not watched. One that is drawn holds noise, as in a noisy layer."""
         if (weight := parameter_of(module, name)) is not None:
             _listen(self._note_draw)
+            _hide_from_dynamo()
             with torch._C.DisableTorchFunction():
                 size = weight.numel()
             if type(size) is int:
@@ -61,9 +66,27 @@ class _HeardMethod:
 
 @functools.cache
 def _listen(hear: Callable[[torch.Tensor], None]) -> None:
-    """The wrappers stay for good. They are on every tensor, since `weight.data` is no parameter."""
+    """The wrappers are on every tensor, since `weight.data` is no parameter."""
     for name in "normal_", "uniform_":
         setattr(torch.Tensor, name, _HeardMethod(getattr(torch.Tensor, name), hear))
+
+
+def _hide(_: object) -> None:
+    _hidden.update({name: each for name, each in vars(torch.Tensor).items() if isinstance(each, _HeardMethod)})
+    for name in _hidden:
+        delattr(torch.Tensor, name)
+
+
+def _put_back(_: object) -> None:
+    while _hidden:
+        setattr(torch.Tensor, *_hidden.popitem())
+
+
+def _hide_from_dynamo() -> None:
+    """It looks into the class, and would break its graph at a wrapper. torch.compiler.reset drops these callbacks."""
+    if _hide not in callback_handler.start_callbacks:
+        callback_handler.register_end_callback(_put_back)
+        callback_handler.register_start_callback(_hide)
 
 
 def parameter_of(module: nn.Module, name: str) -> torch.Tensor | None:
