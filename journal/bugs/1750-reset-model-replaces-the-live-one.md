@@ -46,3 +46,24 @@ Its first version refused a cast that rounds all of a weight to one number, as b
 **Cost.** Up to 16 KiB for each named parameter, and a small copy from its device at each load. Weights that are solved for by hand before `attach`, and come out unrelated to their checkpoint, now need `other_run="replace"`. So do rows that are put in another order.
 
 **Tests.** `test_a_model_that_was_overwritten_by_hand_is_refused` now has ten cases, which all failed without this. `test_a_change_before_attach_is_not_taken_for_an_overwrite` has the table's first four rows. `test_a_model_that_was_overwritten_and_then_trained_is_refused` is expected to fail.
+
+## A third attempt: one rule, or two
+
+A sample is now also judged just before its parameter's first optimizer step, which is the last moment at which an overwrite can be told from training. It is compared by the rows that are left, so a resized table is judged too.
+Then three ways to delete the heard draws were tried, on a small network that had loaded a named checkpoint. Each ran once. The last row is a step of 100 layers with no mirror, on busy cores.
+
+| between the load and `attach` | both rules | samples alone | samples, however long it has trained | a new sample after every step |
+|---|---|---|---|---|
+| drawn or copied over, then a step | refused | refused | refused | refused |
+| a step, then drawn anew | refused | **accepted** | refused | refused |
+| a step, then copied over | **accepted** | **accepted** | refused | refused |
+| a layer of 64 values is drawn anew | refused | **accepted** | **accepted** | **accepted** |
+| 1,500 sound steps of Adam with weight decay | accepted | accepted | **refused** | accepted |
+| ms of CPU for a step | 5.5 | 9.2 | 6.6 | **26.3** |
+
+The first three do the same work in a step, so their times show only the noise. The third is about the rule of `4783cbfe`, and stops an ordinary job that trains and then publishes. The fourth would slow every data-parallel rank that has no mirror, and make it wait for its GPU.
+So no one rule does the work of both, and both stay.
+
+**Left.** A copy or a constant that comes after training with no mirror, or before updates that are compiled or made by hand. A parameter that such updates have made unlike its sample is refused if a plain optimizer then steps it.
+
+**Tests.** `test_a_model_that_was_overwritten_and_then_trained_is_refused` was the expected failure. Its ten cases failed without this, as did `test_a_table_that_was_resized_and_then_reset_is_refused`. One case of `test_a_model_that_was_trained_and_then_overwritten_is_refused` is expected to fail.

@@ -12,6 +12,9 @@
 
 **Left.** A copy, move or cast after the pass resets the counts of writes. An `InstanceNorm` counts no batches.
 
+**An attempt that was not kept.** The module remembered that a load had left its new statistics out, until a load or a counted write filled them. That caught the cast, but not the copy, which has no such memory, nor the `InstanceNorm`, whose passes make counted writes.
+It also refused a sound program: a partial load, then the whole checkpoint copied in place, then a cast. The cast hides that copy just as it hides a pass.
+
 **Test.** Both cases of `test_a_restart_does_not_reset_the_statistics_of_a_batch_norm` failed without the fix.
 
 Six of the eight cases of `test_statistics_must_have_been_loaded_however_the_parameters_were` failed without the second fix and that of [1962](1962-own-state-dict-counts-as-a-load.md). `test_new_statistics_are_refused_though_they_were_copied_after_a_pass` is expected to fail.

@@ -744,6 +744,8 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1957: [An import stops halfway when an origin node's memory fills](1957-import-stops-halfway-for-memory.md)
 - 2080: [An origin node joins groups that it has no memory for](2080-a-node-joins-groups-that-do-not-fit.md) (open)
 - 1840: [A restart with an empty vocabulary still replaced or deleted the live rows](1840-empty-vocabulary-takes-the-rows-beyond-it.md) (fixed in part)
+- 1957: [An import stops halfway when an origin node's memory fills](1957-import-stops-halfway-for-memory.md) (open)
+- 1840: [A restart with an empty vocabulary still replaced or deleted the live rows](1840-empty-vocabulary-takes-the-rows-beyond-it.md)
 - 1841: [A restart reset a BatchNorm's running statistics](1841-restart-resets-running-statistics.md) (fixed in part)
 - 1842: [A cache that was filled before a Ranker's first call was served for good](1842-cache-filled-before-the-first-call.md)
 - 1843: [Three sound restarts from a checkpoint were refused](1843-named-checkpoints-are-refused.md) (fixed in part)
@@ -761,11 +763,17 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1970: [A checkpoint whose layer was taken back removed the relay's log](1970-taken-back-checkpoint-removes-the-log.md)
 - 1971: [A full node freed nothing while it was being sent deletes](1971-deletes-hold-up-their-own-compaction.md)
 - 1960: [A Ranker refused a buffer that its own load hook had filled](1960-buffer-that-a-load-fills-is-refused.md)
-- 1961: [An ordinary table of sines from another device is refused](1961-wide-table-of-sines-refused.md) (open)
+- 1961: [An ordinary table of sines from another device is refused](1961-wide-table-of-sines-refused.md) (fixed in part)
 - 1962: [Loading a tower's own statistics let it reset the live ones](1962-own-state-dict-counts-as-a-load.md)
 - 1995: [A pause of its peer made the origin forget a dead mirror](1995-a-peers-pause-forgets-a-dead-mirror.md)
 - 1996: [A mirror that closes just before an election stops its table's clock](1996-a-close-is-lost-with-its-leader.md)
 - 1997: [A trainer that flushes and ends, with no close of its mirror, stops its table's clock](1997-a-trainer-that-ends-well-stops-the-clock.md) (fixed in part)
+- 2020: [A new tensor in a named checkpoint replaced the live rows](2020-a-new-tensor-in-a-named-checkpoint.md) (fixed in part)
+- 2021: [A copy of new statistics counted as a load](2021-a-copy-of-new-statistics-counts-as-a-load.md)
+- 2022: [A load into the meta device named weights that it had not filled](2022-a-load-into-meta-names-empty-weights.md)
+- 2023: [A dead mirror's rows expired while a plain publisher went on](2023-a-dead-mirror-expires-beside-a-plain-publisher.md)
+- 2024: [A checkpoint that was copied into a larger table was refused](2024-a-grown-vocabulary-is-refused.md)
+- 2027: [A dead mirror stopped no clock while trainers could not reach the leader of group 0](2027-a-detour-hides-a-dead-mirror.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

@@ -40,7 +40,16 @@ from freshet.publisher import Publisher
 from freshet.releases import name_in
 from freshet.sender import LAYER, Description, Options, RowQueue, Sender, TowerQueue
 from freshet.slots import SlotMap
-from freshet.succession import Lineage, Part, check_extra_rows, check_same_parts, check_same_rows, refusal
+from freshet.succession import (
+    Lineage,
+    Part,
+    check_extra_rows,
+    check_same_parts,
+    check_same_rows,
+    ids_after_gaps,
+    is_grown_checkpoint,
+    refusal,
+)
 from freshet.table import Table, find_table
 
 #: The seconds in which the sweep goes through all rows, unless that would take more weights a second than _SWEEP_RATE.
@@ -423,18 +432,27 @@ class Mirror:
             name, grid = source.table.name, self._publisher.grid(source.table.name)
             if self._has_proof(source, proven[name], ()):
                 continue
+            if not source.slots and is_grown_checkpoint(origin, source.lineage, source.first_id, source.rows):
+                continue
+            may_grow = self._has_proof(source, proven[name], [ANY_SIZE])
+            foreign = math.inf  # the least id that is known to be another writer's
+            if may_grow and not source.slots:
+                foreign = self._proofs.least_kept_among(source.lineage, ids_after_gaps(origin, source.table))
+                if source.first_id <= foreign < source.first_id + source.rows:
+                    raise _grown_over_kept_rows(source)
             if not self._has_proof(source, proven[name], [source.rows, ANY_SIZE]) and not check_same_rows(
                 origin, grid, queue.changes, source.rows, source.copy_some
             ):
                 empty.append(name)
             elif (kept := check_extra_rows(origin, queue.changes, self._options.extra_rows)) < math.inf:
-                may_grow = source.slots or self._has_proof(source, proven[name], [ANY_SIZE])
-                self._most_rows[source] = math.inf if may_grow else kept - source.first_id
-                self._limits[source.lineage] = source.rows if self._most_rows[source] == source.rows else ANY_SIZE
+                if (end := foreign if may_grow or source.slots else kept) < math.inf:
+                    self._most_rows[source], self._proofs.first_kept[source.lineage] = end - source.first_id, int(end)
+                self._limits[source.lineage] = source.rows if self._most_rows.get(source) == source.rows else ANY_SIZE
         for tower in self._towers:
             name = tower.table.name
             unproven = list(itertools.compress(tower.parts(), self._proofs.unproven(tower.lineage, proven[name])))
-            if parts := unproven + tower.unlearnt_parts():
+            was_saved_so = tower.lineage.digest_if_unlearnt() in proven[name]
+            if parts := unproven + ([] if was_saved_so else tower.unlearnt_parts()):
                 has_row = check_same_parts(
                     origin, self._publisher.grid(name), tower.table, tower.snapshot().read(), parts
                 )
@@ -606,7 +624,7 @@ class Mirror:
             for source in embeddings:
                 source.look()
                 if source.rows > self._most_rows.get(source, math.inf):
-                    raise refusal(f"table {source.table.name!r}, which has grown over rows that were kept,")
+                    raise _grown_over_kept_rows(source)
             yield
 
     @contextlib.contextmanager
@@ -693,6 +711,10 @@ class Mirror:
             if count:
                 self._swept[source] = swept + count * period / source.rows
                 source.mark_next(count)
+
+
+def _grown_over_kept_rows(source: RowSource) -> ValueError:
+    return refusal(f"table {source.table.name!r}, which has grown over rows that were kept,")
 
 
 def _changes_of(source: RowSource) -> Changes:

@@ -7,16 +7,19 @@ the run begins, and may be untrained. The origin is told that too, and no name s
 
 Parameters that have changed speak for their tower's buffers too. Each rank may keep statistics of its own in those,
 and a distributed checkpoint takes them from any rank. They also speak for the tables that are still frozen.
+Statistics that are as they were built, as a restart would make them, count only if a checkpoint had them so.
 
 A table that had no proof, and kept rows beyond its own, must gain no right to them. So all its proofs are recorded
 with a limit, and it gets a name of its own in place of the run's. No such proof allows a delete. The limit is the one
 number of rows for which it holds, if the kept rows began at the table's end, and is otherwise ANY_SIZE.
+The id of the first kept row is then recorded too, since a later mirror cannot tell that row from one of its own.
 """
 
 import contextlib
 import functools
 import itertools
 import logging
+import math
 import queue
 import secrets
 import threading
@@ -53,6 +56,10 @@ def _limited(proof: int, rows: int) -> int:
     return digest_of_all([-1, rows, proof])
 
 
+def _kept_from(id: int) -> int:
+    return digest_of_all([-3, id])
+
+
 class Proofs:
     """The trainer's thread calls `claims`, `unproven`, `following` and `stop` in turn. Any thread may save."""
 
@@ -70,6 +77,8 @@ class Proofs:
         self._first: Collection[Lineage] = ()  # those that had no proof at attach
         self._limited_claims: dict[int, tuple[int, int]] = {}  # each with the claim and the limit that it stands for
         self._limits: Mapping[Lineage, int] = {}
+        #: For those with limits, the id of the first row that they have kept.
+        self.first_kept: dict[Lineage, int] = {}
         self._unsent: queue.SimpleQueue[tuple[str, int] | None] = queue.SimpleQueue()  # None ends them.
         self._runs_are_named = threading.Event()
         self._thread: threading.Thread | None = None
@@ -89,12 +98,18 @@ class Proofs:
             for claim in claims[lineage]
             for limit in (rows, ANY_SIZE)
         }
-        return set(self._limited_claims).union(*claims.values())
+        unlearnt = filter(None, (lineage.digest_if_unlearnt() for lineage in self._lineages))
+        return set(self._limited_claims).union(*claims.values(), unlearnt)
 
     def with_limited(self, proven: Set[int], limits: Collection[int] | None = None) -> set[int]:
         """The claims that the origin has confirmed, outright or with one of the limits. None stands for all limits."""
         limited = filter(None, map(self._limited_claims.get, proven))
         return {*proven, *(claim for claim, limit in limited if limits is None or limit in limits)}
+
+    def least_kept_among(self, lineage: Lineage, ids: Iterable[int]) -> float:
+        """Asks the origin at which of the ids an earlier mirror has found rows that it had to keep."""
+        table, claims = lineage.table.name, {_kept_from(id): id for id in itertools.islice(ids, _MOST_PROOFS)}
+        return min(map(claims.__getitem__, self._origin.list_receipts([table], claims)[table].proven), default=math.inf)
 
     def unproven(self, lineage: Lineage, proven: Collection[int]) -> list[bool]:
         """For each parameter, whether it lacks a proof among the claims that the origin has confirmed."""
@@ -177,6 +192,8 @@ class Proofs:
         self._saved_parameters[lineage] = parameters = lineage.digest_without_buffers()
         if parameters not in (digest, self._parameters_at_attach[lineage]):
             self._send([(lineage, parameters)])
+        if unlearnt := lineage.digest_if_unlearnt():
+            self._send([(lineage, unlearnt)])
         if len(self._saved) == len(self._lineages):
             if len(self._saved_since_change) == len(self._lineages):
                 self.note_change()
@@ -209,6 +226,8 @@ class Proofs:
                 for lineage, limit in self._limits.items():
                     if lineage.table.name in request.tables:  # The origin forgets the oldest proofs.
                         request.tables[lineage.table.name].proofs.append(_limited(self._name_of(lineage), limit))
+                        if lineage in self.first_kept:
+                            request.tables[lineage.table.name].proofs.append(_kept_from(self.first_kept[lineage]))
                 self._origin.record_proofs(request)
         except FreshetError as error:
             _log.warning("the origin may not know this run's latest checkpoint, and attach may refuse it: %s", error)
@@ -217,7 +236,7 @@ class Proofs:
         batch: list[tuple[str, int]] = []
         while proof := self._unsent.get():
             batch.append(proof)
-            if self._unsent.empty() or len(batch) == _MOST_PROOFS - 1 - len(self._limits):
+            if self._unsent.empty() or len(batch) == _MOST_PROOFS - 1 - 2 * len(self._limits):
                 yield batch
                 batch = []
         if batch:

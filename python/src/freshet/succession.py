@@ -2,7 +2,7 @@
 
 Changing rows that exist takes proof that the weights descend from the table's run. There are three proofs:
 
-  - they have the digest of a checkpoint that the run has saved (proofs.py);
+  - they have the digest of a checkpoint that the run has saved (proofs.py), perhaps with new rows after it;
   - each parameter has the run's name, from a mirror or from the checkpoint that it was loaded from (torch/runs.py);
   - they change nothing, since the origin has those very weights.
 
@@ -34,8 +34,14 @@ class Lineage(Protocol):
     def digest(self) -> int:
         """Of all its weights as they are now. It is the same on every device."""
 
+    def digest_of_first(self, rows: int) -> int:
+        """The digest that an embedding would have if it ended after so many rows."""
+
     def digest_without_buffers(self) -> int:
         """As of the last digest."""
+
+    def digest_if_unlearnt(self) -> int | None:
+        """That one, with the places of the statistics that are as they were built, if any are."""
 
     def left_out_of_loads(self) -> Sequence[bool]:
         """For each weight, whether a load has been seen, and the last one did not fill it."""
@@ -89,6 +95,16 @@ def check_same_rows(
     return True
 
 
+def is_grown_checkpoint(origin: OriginReader, lineage: Lineage, first_id: int, rows: int) -> bool:
+    """Whether an embedding is a checkpoint of the run as far as the origin's rows go, and has new rows after those."""
+    table = lineage.table
+    held = max((int(ids.max()) + 1 for ids in origin.list_ids(table) if len(ids)), default=0) - first_id
+    if not 0 < held < rows:
+        return False
+    claim = lineage.digest_of_first(held)
+    return claim in origin.list_receipts([table.name], [claim])[table.name].proven
+
+
 def check_extra_rows(origin: OriginReader, changes: Changes, extra_rows: str) -> float:
     """For a shard with no proof of its right to the rows that it lacks. Returns the least id of those that it keeps.
 
@@ -104,6 +120,11 @@ def check_extra_rows(origin: OriginReader, changes: Changes, extra_rows: str) ->
     if least < math.inf and extra_rows == "delete":
         raise refusal(f"table {changes.table.name!r}")
     return least
+
+
+def ids_after_gaps(origin: OriginReader, table: Table) -> list[int]:
+    ids = np.sort(np.concatenate([np.zeros(1, np.uint64), *origin.list_ids(table)]))
+    return [int(id) for id in ids[1:][np.diff(ids) > 1]]
 
 
 def check_same_parts(origin: OriginReader, grid: Grid, table: Table, tower: Weights, parts: Collection[Part]) -> bool:

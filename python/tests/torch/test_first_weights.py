@@ -190,9 +190,7 @@ def test_keeping_rows_gives_no_right_to_delete_them(publisher, restart, kept):
 
 
 @pytest.mark.parametrize("when", ["before attach", "under the mirror"])
-@pytest.mark.parametrize(
-    "kept", [10, pytest.param(15, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="1840"))]
-)
+@pytest.mark.parametrize("kept", [10, 15])
 def test_keeping_rows_gives_no_right_to_grow_over_them(publisher, when, kept):
     items = keeper(publisher, [kept])
     with pytest.raises(ValueError, match=REFUSAL):

@@ -350,7 +350,9 @@ def test_a_checkpoint_that_another_run_of_the_same_seed_saved_under_its_mirror_i
 def test_a_checkpoint_that_names_no_run_joins_the_clusters(publisher):
     own = Trainer(publisher, 1).run(20, other_run="replace")
     later = restarted_from(publisher, dict(own)).run(5)
-    assert later._metadata == own._metadata
+    later_names, own_names = ([each.get("freshet_runs") for each in one._metadata.values()] for one in (later, own))
+    assert later_names == own_names
+    assert any(own_names)
 
 
 @pytest.mark.parametrize("when", ["before", "under"])
@@ -651,11 +653,74 @@ def test_a_model_that_was_overwritten_by_hand_is_refused(publisher, was, overwri
         trainer.run(1)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="1750: a copy is taken for training")
-def test_a_model_that_was_overwritten_and_then_trained_is_refused(publisher):
-    trainer = restarted_from(publisher, Trainer(publisher, 1).run(10, other_run="replace"))
-    trainer.users.weight.data.copy_(torch.randn(500, 8))
+@pytest.mark.parametrize("overwrite", OVERWRITES)
+@pytest.mark.parametrize("was", ["mirrored", "loaded"])
+def test_a_model_that_was_overwritten_and_then_trained_is_refused(publisher, was, overwrite):
+    trainer = Trainer(publisher, 1)
+    checkpoint = trainer.run(10, other_run="replace")
+    if was == "loaded":
+        trainer = restarted_from(publisher, checkpoint)
+    OVERWRITES[overwrite](trainer.users.weight)
     trainer.train_for(1)
+    trainer.expect_refusal()
+
+
+MISSED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="1750: a copy is taken for training")
+
+
+@pytest.mark.parametrize("overwrite", [nn.init.normal_, pytest.param(nn.init.orthogonal_, marks=MISSED)])
+def test_a_model_that_was_trained_and_then_overwritten_is_refused(publisher, overwrite):
+    trainer = restarted_from(publisher, Trainer(publisher, 1).run(10, other_run="replace"))
+    trainer.train_for(1)
+    overwrite(trainer.users.weight)
+    trainer.expect_refusal()
+
+
+@pytest.mark.parametrize("rows", [400, 500, 600])
+@pytest.mark.parametrize("saved", ["under its mirror", "after it"])
+def test_a_new_tensor_gets_no_name_from_the_checkpoint_that_it_is_put_in(publisher, saved, rows):
+    first, trainer = Trainer(publisher, 1, "resized"), Trainer(publisher, 2, "resized")
+    options = {"other_run": "replace", "extra_rows": "delete"}
+    with freshet.torch.attach(publisher, first.optimizer, first.modules_by_table, **options):
+        first.train_for(5)
+        checkpoint = through_a_file(first.state_dict())
+    if saved == "after it":
+        checkpoint = through_a_file(first.state_dict())
+    trainer.users.weight.data, trainer.users.num_embeddings = torch.randn(rows, 8), rows
+    trained, checkpoint["users.weight"] = checkpoint["users.weight"], torch.randn(rows, 8)
+    trainer.load_state_dict(checkpoint)
+    trainer.expect_refusal(extra_rows="delete")
+    checkpoint["users.weight"] = torch.cat([trained, torch.randn(100, 8)])[:rows].half()
+    trainer.load_state_dict(checkpoint)
+    trainer.run(extra_rows="delete")
+    first.run(**options)
+
+
+@pytest.mark.filterwarnings("ignore:.*meta parameter")
+def test_a_load_into_the_meta_device_gives_no_name(publisher):
+    checkpoint, trainer = Trainer(publisher, 1).run(5, other_run="replace"), Trainer(publisher, 2)
+    trainer.users.to("meta")
+    trainer.load_state_dict(checkpoint)
+    nn.init.zeros_(trainer.users.to_empty(device="cpu").weight)
+    trainer.expect_refusal()
+
+
+def test_a_checkpoint_may_be_copied_into_a_larger_table(publisher):
+    first, trainer = Trainer(publisher, 1, "resized"), Trainer(publisher, 2, "resized")
+    checkpoint = first.run(5, other_run="replace", extra_rows="delete")
+    first.run(5)
+    trainer.load_unheard(checkpoint)
+    trainer.users.weight.data, trainer.users.num_embeddings = torch.randn(600, 8), 600
+    trainer.users.weight.data[:499] = checkpoint["users.weight"][:499]
+    trainer.expect_refusal()
+    trainer.users.weight.data[:500] = checkpoint["users.weight"]
+    trainer.run(1)
+    first.run(other_run="replace", extra_rows="delete")
+
+
+def test_a_table_that_was_resized_and_then_reset_is_refused(publisher):
+    trainer = restarted_from(publisher, Trainer(publisher, 1).run(5, other_run="replace"))
+    trainer.users.weight.data, trainer.users.num_embeddings = torch.randn(600, 8), 600
     trainer.expect_refusal()
 
 
@@ -676,9 +741,11 @@ CHANGES = {
 
 
 @pytest.mark.parametrize("change", CHANGES)
-def test_a_change_before_attach_is_not_taken_for_an_overwrite(publisher, change):
+@pytest.mark.parametrize("steps", [0, 1])
+def test_a_change_before_attach_is_not_taken_for_an_overwrite(publisher, change, steps):
     trainer = restarted_from(publisher, Trainer(publisher, 1).run(10, other_run="replace"))
     CHANGES[change](trainer)
+    trainer.train_for(steps)
     trainer.run(1)
 
 

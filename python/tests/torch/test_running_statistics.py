@@ -186,6 +186,30 @@ def test_statistics_must_have_been_loaded_however_the_parameters_were(publisher,
     resume(publisher, whole, passes)
 
 
+@pytest.mark.parametrize("how", ["from a copy", "reset"])
+def test_new_statistics_are_refused_though_a_load_has_filled_them(publisher, trained, how):
+    checkpoint, tower = trained[1], normalised()
+    if how == "reset":
+        tower.load_state_dict(checkpoint)
+        tower[0].reset_running_stats()
+    else:
+        parameters = {name: checkpoint[name] for name, _ in tower.named_parameters()}
+        tower.load_state_dict(copy.deepcopy(tower.state_dict()) | parameters)
+    with pytest.raises(ValueError, match=f"running_mean.*{REFUSAL}"):
+        resume(publisher, tower, 0)
+
+
+@pytest.mark.parametrize("load", ["not strictly", "in place"])
+def test_a_checkpoint_may_be_from_before_a_layers_first_pass(publisher, load):
+    tower, restarted = normalised(), normalised()
+    with freshet.torch.attach(publisher, [], {"tower": tower}, other_run="replace"), torch.no_grad():
+        tower[1].weight += 1
+        checkpoint = {name: tensor.clone() for name, tensor in tower.state_dict().items()}
+        tower(torch.randn(9, 2))
+    LOADS[load](restarted, checkpoint)
+    resume(publisher, restarted, 0)
+
+
 def test_statistics_that_a_mirror_has_had_may_go_on_learning_before_the_next(publisher, trained):
     resume(publisher, copy.deepcopy(trained[0]), 3)
     resume(publisher, trained[0], 3)

@@ -1,7 +1,8 @@
 """Hears modules being saved and loaded, and carries the name of their run in the `_metadata` of a state_dict.
 
 torch.save keeps that attribute, and load_state_dict hands it to each module. It is no key of the dict, so strict loads
-and loads with weights_only are as before.
+and loads with weights_only are as before. It outlasts any change to the dict, so a run's name comes with a sample of
+each parameter.
 
 A checkpoint names a run only if its weights are that run's: under a mirror, or as the last mirror has left them.
 Any other is a fork, and gets two names of its own: one for all its saves, and one for the weights of this save.
@@ -20,6 +21,8 @@ import torch
 from torch import nn
 from torch.nn.modules.batchnorm import _NormBase
 from torch.nn.utils.parametrizations import _SpectralNorm
+from torch.optim.optimizer import Optimizer, register_optimizer_step_pre_hook
+from torch.utils._python_dispatch import _disable_current_modes
 
 from freshet.proofs import digest_of_all, draw_name
 from freshet.table import Table
@@ -29,7 +32,7 @@ from freshet.torch.moments import untraced
 from freshet.torch.samples import Sample, sample_of
 from freshet.torch.writes import is_plain, writes_to
 
-_KEY = "freshet_runs"
+_KEY, _SAMPLES = "freshet_runs", "freshet_samples"
 _DIGESTED = torch.float16, torch.bfloat16, torch.float32, torch.float64
 
 
@@ -61,6 +64,8 @@ class _Mark:
 
 #: By id, since a module may define its own equality. An entry ends with its module.
 _marks: dict[int, _Mark] = {}
+#: By the id of a parameter that no optimizer has stepped since its sample was taken, its module.
+_unstepped: weakref.WeakValueDictionary[int, nn.Module] = weakref.WeakValueDictionary()
 
 
 def _mark_of(module: nn.Module) -> _Mark:
@@ -80,7 +85,7 @@ def weights_of(module: nn.Module) -> dict[str, torch.Tensor]:
 
 
 def unlearnt_statistics(module: nn.Module) -> list[torch.Tensor]:
-    """Those of a normalisation that nothing has filled since it was built. No proof speaks for them.
+    """Those of a normalisation that are as it was built, or that nothing has filled since.
 
     A forward pass makes no counted write to the mean, and one to the count of batches, which it raises by one.
     So if that count is no higher than its writes, all its batches were seen by this very module.
@@ -88,10 +93,17 @@ def unlearnt_statistics(module: nn.Module) -> list[torch.Tensor]:
     if not isinstance(module, _NormBase) or module.running_mean is None or module.running_var is None:
         return []
     mark, mean, batches = _mark_of(module), module.running_mean, module.num_batches_tracked
-    is_new = not mean.any() and module.running_var.eq(1).all()
     began_here = batches is not None and batches > 0 and writes_to(batches) >= batches + writes_to(mean)
     is_unfilled = began_here and not mark.had_mirror and writes_to(mean) <= mark.idle_writes
-    return [mean, module.running_var] if (is_new or is_unfilled) and not mark.has_statistics else []
+    return [mean, module.running_var] if _is_as_built(module) or (is_unfilled and not mark.has_statistics) else []
+
+
+def _is_as_built(norm: _NormBase) -> bool:
+    mean, variance = norm.running_mean, norm.running_var
+    if mean is None or variance is None or not is_plain(mean) or mean.is_meta:
+        return False
+    with _disable_current_modes(), torch._C._DisableFuncTorch():
+        return not mean.any() and bool(variance.eq(1).all())
 
 
 def _note_statistics(module: _NormBase, given: object) -> None:
@@ -138,9 +150,17 @@ class ModuleLineage:
         self._digests = digests = {id(tensor): digest_of(tensor) for tensor in self._tensors()}
         return digest_of_all([self._first_id, *digests.values()])
 
+    def digest_of_first(self, rows: int) -> int:
+        first = (each[:rows] if each.dim() else each for each in self._tensors())
+        return digest_of_all([self._first_id, *map(digest_of, first)])
+
     def digest_without_buffers(self) -> int:
         buffers = {id(buffer) for part in self._modules for buffer in part._buffers.values()}
         return digest_of_all([self._first_id, *(each for key, each in self._digests.items() if key not in buffers)])
+
+    def digest_if_unlearnt(self) -> int | None:
+        as_built = [place for place, norm in enumerate(self._norms) if _is_as_built(norm)]
+        return digest_of_all([-2, self.digest_without_buffers(), *as_built]) if as_built else None
 
     def left_out_of_loads(self) -> list[bool]:
         has_had_a_load = any(name in _mark_of(part).names for part, name in self._homes)
@@ -195,13 +215,27 @@ class ModuleLineage:
 
 def _take_sample(module: nn.Module, name: str) -> None:
     mark = _mark_of(module)
-    mark.samples[name] = sample_of(parameter_of(module, name)) if mark.names[name] else None
+    mark.samples[name] = sample_of(weight := parameter_of(module, name)) if mark.names[name] else None
+    if mark.samples[name]:
+        _unstepped[id(weight)] = module
+
+
+def _before_step(optimizer: Optimizer, *_: object) -> None:
+    """This is the last moment at which an overwrite can be told from training."""
+    if torch.compiler.is_compiling() or not _unstepped:
+        return
+    for weight in (each for group in optimizer.param_groups for each in group["params"]):
+        if (module := _unstepped.pop(id(weight), None)) is not None:
+            mark = _mark_of(module)
+            for name, sample in mark.samples.items():
+                if sample and parameter_of(module, name) is weight and sample.shows_overwrite(weight):
+                    mark.names[name] = frozenset()
 
 
 def _names_of(module: nn.Module, name: str) -> Set[int]:
     mark = _mark_of(module)
     sample = None if mark.mirrors else mark.samples.get(name)
-    if sample and sample.shows_overwrite(parameter_of(module, name)):
+    if sample and not sample.may_be_trained() and sample.shows_overwrite(parameter_of(module, name)):
         return frozenset()
     return mark.names.get(name, frozenset())
 
@@ -230,7 +264,10 @@ def _note_load(module: nn.Module, given: Mapping[str, object], metadata: Mapping
         names.add(_with_digests(named[1], module, given))
     for name, weight in weights_of(module).items():
         if name in given:  # A trainer may give strict=False, or catch the error for another shape.
-            fits = not nn.parameter.is_lazy(weight) and getattr(given[name], "shape", None) == weight.shape
+            has_values = not nn.parameter.is_lazy(weight) and not (is_plain(weight) and weight.is_meta)
+            fits = has_values and getattr(given[name], "shape", None) == weight.shape
+            if fits and not mark.mirrors and (saved := metadata.get(_SAMPLES, {}).get(name)) and named:
+                fits = not Sample.from_checkpoint(*saved).shows_overwrite(weight)
             mark.names[name], mark.own_name = names if fits else frozenset(), None
             if fits:
                 mark.loaded.add(name)
@@ -263,6 +300,9 @@ def _listen() -> None:
             mark = _mark_of(module)
             metadata[_KEY] = names if mark.mirrors else _names_with_no_mirror(module)
             mark.written.update(metadata[_KEY][:1])
+            if metadata[_KEY] and (mark.mirrors or mark.left):  # All its weights have just been read anyway.
+                samples = {name: sample_of(each) for name, each in weights_of(module).items()}
+                metadata[_SAMPLES] = {name: each.for_checkpoint() for name, each in samples.items() if each}
 
     @functools.wraps(load)
     def heard_load(
@@ -290,6 +330,7 @@ def _listen() -> None:
     nn.Module._save_to_state_dict = heard_save  # type: ignore[method-assign, assignment]
     nn.Module._load_from_state_dict = heard_load  # type: ignore[method-assign, assignment]
     nn.Module.__getstate__ = heard_pickle  # type: ignore[method-assign]
+    register_optimizer_step_pre_hook(_before_step)
 
 
 _listen()

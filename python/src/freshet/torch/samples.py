@@ -1,10 +1,14 @@
 """Tells that a parameter was overwritten after it got its run's name, by a few of the values that it had then.
 
-Casts, averages, renormalisation and updates by hand leave a likeness. Long training need not, so nothing is judged once
-autograd has recorded anything. A likeness proves nothing: this only takes names away. See journal/bugs/1750-*.
+Casts, averages, renormalisation and updates by hand leave a likeness. Long training need not, so a parameter is judged
+before its first step, or at attach if autograd has recorded nothing. A likeness proves nothing: this only takes names
+away. See journal/bugs/1750-*.
 """
 
+import base64
+import math
 import threading
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -21,29 +25,47 @@ _LEAST_CORRELATION = 0.25
 
 
 class Sample(NamedTuple):
-    shape: torch.Size
+    shape: Sequence[int]
     values: NDArray[np.float32]
     #: The thread that took it, and how many nodes autograd had made on that thread.
-    moment: tuple[int, int]
+    moment: tuple[int, int] | None = None
+
+    @classmethod
+    def from_checkpoint(cls, shape: list[int], values: str) -> "Sample":
+        return cls(shape, np.frombuffer(base64.b64decode(values), np.float32))
+
+    def for_checkpoint(self) -> tuple[list[int], str]:
+        return list(self.shape), base64.b64encode(self.values.tobytes()).decode()
+
+    def may_be_trained(self) -> bool:
+        return self.moment != _now()
 
     def shows_overwrite(self, weight: torch.Tensor | None) -> bool:
-        now = sample_of(weight)
-        if now is None or (now.shape, now.moment) != (self.shape, self.moment):
+        """If the weight has gained or lost rows, it goes by those that are left."""
+        now = sample_of(weight, math.prod(self.shape))
+        if now is None or list(now.shape[1:]) != list(self.shape[1:]) or len(now.values) < _FEWEST:
             return False
-        both = np.stack([self.values, now.values], dtype=np.float64)
+        both = np.stack([self.values[: len(now.values)], now.values], dtype=np.float64)
         if not np.isfinite(both).all() or not np.ptp(both[0]):
             return False
-        if np.allclose(now.values, self.values, rtol=1 / 8, atol=1e-7):  # A cast may round a gain of about 1 to just 1.
+        if np.allclose(both[1], both[0], rtol=1 / 8, atol=1e-7):  # A cast may round a gain of about 1 to just 1.
             return False
         return bool(not np.ptp(both[1]) or np.corrcoef(both).min() < _LEAST_CORRELATION)
 
 
-def sample_of(weight: torch.Tensor | None) -> Sample | None:
+def sample_of(weight: torch.Tensor | None, size: int | None = None) -> Sample | None:
+    """It is spread over so many of the first values, or over all."""
     if type(weight) is not nn.Parameter or not is_plain(weight) or weight.is_meta or not weight.is_floating_point():
         return None
+    if weight.is_cuda and (torch.cuda._is_in_bad_fork() or torch.cuda.is_current_stream_capturing()):
+        return None
     with _disable_current_modes(), torch._C._DisableFuncTorch():
-        if weight.numel() < _FEWEST:
+        if (size := size or weight.numel()) < _FEWEST:
             return None
-        spread = weight.detach().reshape(-1)[:: weight.numel() // _MOST | 1]  # An even step would skip most columns.
+        spread = weight.detach().reshape(-1)[: size : size // _MOST | 1]  # An even step would skip most columns.
         values = spread.to("cpu", torch.float32, copy=True).numpy()
-    return Sample(weight.shape, values, (threading.get_ident(), torch._C._autograd._get_sequence_nr()))
+    return Sample(weight.shape, values, _now())
+
+
+def _now() -> tuple[int, int]:
+    return threading.get_ident(), torch._C._autograd._get_sequence_nr()
