@@ -13,3 +13,4 @@
 **Left.** As in [1750](1750-reset-model-replaces-the-live-one.md), small parameters are not judged, nor are those with other columns. A checkpoint that was saved with no mirror has no samples, since such a save reads no weights.
 
 **Tests.** The six cases of `test_a_new_tensor_gets_no_name_from_the_checkpoint_that_it_is_put_in` failed without the fix. `test_a_checkpoint_that_names_no_run_joins_the_clusters` compared all the `_metadata` of two checkpoints. It now compares their names, and asks that they have some.
+`test_a_new_tensor_gets_no_name_from_a_checkpoint_between_two_mirrors` is expected to fail.

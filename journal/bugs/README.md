@@ -743,8 +743,6 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1956: [A full origin node that lost its disk let the rows outgrow its memory](1956-emptied-node-says-that-it-has-room.md)
 - 1957: [An import stops halfway when an origin node's memory fills](1957-import-stops-halfway-for-memory.md)
 - 2080: [An origin node joins groups that it has no memory for](2080-a-node-joins-groups-that-do-not-fit.md) (open)
-- 1840: [A restart with an empty vocabulary still replaced or deleted the live rows](1840-empty-vocabulary-takes-the-rows-beyond-it.md) (fixed in part)
-- 1957: [An import stops halfway when an origin node's memory fills](1957-import-stops-halfway-for-memory.md) (open)
 - 1840: [A restart with an empty vocabulary still replaced or deleted the live rows](1840-empty-vocabulary-takes-the-rows-beyond-it.md)
 - 1841: [A restart reset a BatchNorm's running statistics](1841-restart-resets-running-statistics.md) (fixed in part)
 - 1842: [A cache that was filled before a Ranker's first call was served for good](1842-cache-filled-before-the-first-call.md)

@@ -696,6 +696,17 @@ def test_a_new_tensor_gets_no_name_from_the_checkpoint_that_it_is_put_in(publish
     first.run(**options)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="2020: a save with no mirror takes no samples")
+def test_a_new_tensor_gets_no_name_from_a_checkpoint_between_two_mirrors(publisher):
+    trainer = Trainer(publisher, 1)
+    trainer.run(5, other_run="replace")
+    trainer.train_for(5)
+    between = through_a_file(trainer.state_dict())
+    trainer.run(5)
+    between["users.weight"] = torch.randn(500, 8)
+    restarted_from(publisher, between).expect_refusal()
+
+
 @pytest.mark.filterwarnings("ignore:.*meta parameter")
 def test_a_load_into_the_meta_device_gives_no_name(publisher):
     checkpoint, trainer = Trainer(publisher, 1).run(5, other_run="replace"), Trainer(publisher, 2)
