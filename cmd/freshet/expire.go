@@ -19,7 +19,7 @@ type expireCommand struct {
 func (*expireCommand) Help() string {
 	return "Rows expire by themselves, unless more than the table's max_expiry_share outlive its ttl at once. " +
 		"Status then says so. This lets those rows go, except any that are published meanwhile. " +
-		"It also gives up any silent mirrors that have stopped the table's clock, so that their rows expire in time."
+		"If silent mirrors have stopped the table's clock, it only gives those up, so that their rows expire in time."
 }
 
 func (c *expireCommand) Run(ctx context.Context) error {
@@ -30,18 +30,29 @@ func (c *expireCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer origin.Close()
-	rows, err := origin.Expire(ctx, c.Table, !c.AcceptDataLoss)
+	return c.expire(ctx, origin)
+}
+
+// expiringOrigin is what the command asks of the origin. A dry run only counts.
+type expiringOrigin interface {
+	GiveUpMirrors(ctx context.Context, table string, dryRun bool) ([]string, error)
+	Expire(ctx context.Context, table string, dryRun bool) (uint64, error)
+}
+
+// expire gives up mirrors or deletes held rows, and never both: an operator who has ruled on one may not have on the other.
+func (c *expireCommand) expire(ctx context.Context, origin expiringOrigin) error {
+	missing, err := origin.GiveUpMirrors(ctx, c.Table, !c.AcceptDataLoss)
 	if err != nil {
 		return err
 	}
-	missing, err := origin.GiveUpMirrors(ctx, c.Table, !c.AcceptDataLoss)
+	rows, err := origin.Expire(ctx, c.Table, !c.AcceptDataLoss || len(missing) > 0)
 	if err != nil {
 		return err
 	}
 	count := humanize.Comma(int64(rows))
 	if len(missing) > 0 {
 		if !c.AcceptDataLoss {
-			return fmt.Errorf("the clock of %s waits for the mirrors %q, and %s rows are held: to let all their rows expire, add --accept-data-loss", c.Table, missing, count)
+			return fmt.Errorf("the clock of %s waits for the mirrors %q, and %s rows are held: to give up those mirrors, add --accept-data-loss", c.Table, missing, count)
 		}
 		fmt.Printf("The clock of %s no longer waits for the mirrors %q.\n", c.Table, missing)
 	}
@@ -50,6 +61,8 @@ func (c *expireCommand) Run(ctx context.Context) error {
 		fmt.Printf("No rows of %s are held.\n", c.Table)
 	case !c.AcceptDataLoss:
 		return fmt.Errorf("%s rows of %s have outlived its ttl, and are held: to delete them, add --accept-data-loss", count, c.Table)
+	case len(missing) > 0:
+		fmt.Printf("%s rows of %s have outlived its ttl, and are still held. To delete them, run this again.\n", count, c.Table)
 	default:
 		fmt.Printf("%s rows of %s will be deleted, at the pace that the links allow.\n", count, c.Table)
 	}

@@ -511,6 +511,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1160: [Copies of one append filled a slow follower's connection](1160-probes-fill-the-connection.md)
 - 1322: [Status said "All is well." while hosts neared the bound, or trainers got no answer](1322-all-is-well-beside-an-outage.md) (fixed in part)
 - 1323: [No critical alert fired when a whole shard or group was down](1323-no-alert-for-a-dead-shard-or-group.md)
+- 2041: [Giving up a mirror deleted held rows that status had stopped showing](2041-giving-up-a-mirror-deletes-held-rows.md)
 - 1333: [A restarted node was never ready while a layer changed faster than its network took it](1333-never-ready-beside-a-busy-layer.md)
 - 1334: [One relay that was cut off made its two healthy siblings refuse](1334-cut-off-relay-takes-every-job.md)
 - 1335: [Shards refuse, or stay behind, after a relay's restart, verdict or shortage of CPU](1335-shards-behind-after-a-relays-fault.md) (fixed in part)

@@ -38,7 +38,8 @@ func (m *merger) expiryStatus(views []*report.Table) *freshetv1.ExpiryStatus {
 	if len(missing) > 0 {
 		m.warn(expiryHeld, name, "the clock of its ttl is stopped unless the origin is full, since %d of its mirrors went silent beside others, such as %q. "+
 			"Restart them, or run `freshet expire %s --accept-data-loss` if they will not return", len(missing), missing[0], name)
-	} else if status.HeldRows > 0 {
+	}
+	if status.HeldRows > 0 {
 		m.warn(expiryHeld, name, "%s rows have outlived the ttl at once. That is %.0f%% of their groups' rows, over max_expiry_share, so they are kept. "+
 			"Check that all trainers run, and then raise the ttl, or run `freshet expire %s --accept-data-loss`",
 			humanize.Comma(int64(status.HeldRows)), 100*float64(status.HeldRows)/float64(heldAmong), name)
