@@ -417,9 +417,12 @@ func (v *findings) checkHosts() {
 		}
 		if cell := [2]int{a.Table, a.Partition}; a.Kind == sweep {
 			h.swept[cell] = a.Sent
+			var age time.Duration
 			for _, row := range cells[cell] {
 				v.checkAnswer(&a, h, h.current[row], h.lacks[row])
+				age = max(age, a.Sent-h.lacks[row].known)
 			}
+			v.noteAge(&a, age)
 		} else if a.Kind == scan {
 			v.checkScan(a, h)
 		} else if a.Kind == export {
@@ -456,9 +459,6 @@ func (v *findings) checkAnswer(a *Answer, h *view, s Seen, lacks fact) {
 	}
 	if highest := h.highest[s.Row]; s.Version < highest.Version && !v.Hosts[a.Host].Amnesiac {
 		v.breach("forward", "%s answered %v for %s at %s, after %v at %s", host, s, v.name(s.Row), seconds(a.Sent), highest, seconds(h.when[s.Row]))
-	}
-	if a.Kind == sweep {
-		v.noteAge(a, max(age, 0))
 	}
 	if a.Sent < v.BoundSince {
 		return

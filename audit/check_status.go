@@ -26,13 +26,10 @@ type sweptAge struct {
 // A hostCell is one host's part of one table in one partition.
 type hostCell struct{ host, table, partition int }
 
-// noteAge must be told of the rows of sweeps in the order in which those were sent.
+// noteAge must be told of sweeps in the order in which they were sent.
 func (v *findings) noteAge(a *Answer, age time.Duration) {
-	cell := hostCell{a.Host, a.Table, a.Partition}
-	if ages := v.ages[cell]; len(ages) > 0 && ages[len(ages)-1].sent == a.Sent {
-		ages[len(ages)-1].age = max(ages[len(ages)-1].age, age)
-	} else {
-		v.ages[cell] = append(ages, sweptAge{a.Sent, age})
+	if cell := (hostCell{a.Host, a.Table, a.Partition}); a.Host != origin {
+		v.ages[cell] = append(v.ages[cell], sweptAge{a.Sent, age})
 	}
 }
 

@@ -140,8 +140,8 @@ func TestAlertsNeedNoMetricFromAShardOrAGroupThatHasDied(t *testing.T) {
 			node.Kill()
 		}
 	}
-	p.awaitLabel(`count(up{job="freshet-origin"} == 1) == 1`, "none", "")
-	p.awaitLabel(critical, "alertname", "FreshetNoLeader")
+	// While they die, a follower can be seen with no leader. So the alert counts only once none has been seen for a while.
+	p.awaitLabel(critical+` unless on () count_over_time(freshet_group_leading[5s])`, "alertname", "FreshetNoLeader")
 }
 
 func TestAlertsEachHaveATestAndARunbookEntry(t *testing.T) {

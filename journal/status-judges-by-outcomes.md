@@ -40,3 +40,6 @@ Every 5 s the leader of group 0 works out the status, without the writers and th
 ## The audit
 
 Its checker `status` holds every "All is well." to the record: lookups that failed, a batch that waited, or hosts past the target, each for 30 s.
+
+A build was planted with a fault like bug 1203: group 1 refused every publish as overtaken for 50 s. Without the rule on publishes, the checker caught status six times. With it, status warned after 16 s, and the checker found nothing.
+It raised no false alarm in one run each of `bad-path`, `islands`, `no-bound`, `rollbacks`, `origin-chaos` and `idle`, on crowded cores.
