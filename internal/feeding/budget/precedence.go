@@ -10,13 +10,14 @@ func (lim *Limiter) applyPrecedence() {
 	for _, flow := range lim.flows {
 		claim := flow.claim
 		if !flow.waiting && flow.turn == 0 { // it has sent what it asked for
-			claim = precedence.Claim{Feeds: claim.Feeds, Behind: claim.Behind}
+			claim = precedence.Claim{Feeds: claim.Feeds, Behind: claim.Behind, Stalled: claim.Stalled}
 		}
 		flow.link.claims = flow.link.claims.Plus(claim)
 	}
 	var all precedence.Claim
 	for _, link := range lim.links {
 		link.claims.Need = min(link.claims.Need, link.rate) // more of the egress would be of no use
+		link.claims.LeanNeed = min(link.claims.LeanNeed, link.rate)
 		link.discount = link.claims.Discount(precedence.Left(link.rate, link.claims.Need, link.claims.EqualPart()))
 		all = all.Plus(link.claims)
 	}
@@ -34,8 +35,12 @@ func (lim *Limiter) leftOfEgress(all precedence.Claim) float64 {
 		}
 		floor += link.claims.Floor(all.Feeds)
 	}
+	need := all.Need
+	if all.Stalled {
+		need = all.LeanNeed
+	}
 	// A region that catches up has a backlog in every model. That is no reason to outweigh one that has a backlog in a few.
-	return min(precedence.Left(lim.egress.rate, all.Need, floor), all.EqualPart())
+	return min(precedence.Left(lim.egress.rate, need, floor), all.EqualPart())
 }
 
 // weight is the flow's claim, less what its catching up must yield under either of its budgets.

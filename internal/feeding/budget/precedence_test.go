@@ -130,20 +130,35 @@ func TestNodesThatFeedACatchUpLendWhatAnotherRegionsLayerNeeds(t *testing.T) {
 	}
 }
 
-// Each of four regions would need 0.26 of the egress for its target, and needs 0.22 for its bound. So equal parts let all of them serve.
-// See journal/bugs/1980-a-region-stays-out-under-a-full-egress.md.
-func TestARegionReturnsIfTheEgressHoldsTheBoundForAll(t *testing.T) {
-	if knownbug.StillFails(t, "the region that is behind had only 0.0") {
-		return
-	}
+// returningPart returns the part of the egress that goes to a region whose catching up has stalled, beside three that serve.
+// Each of those would need 0.26 of it for its target, and needs leanNeed to stay half way from there to its bound.
+func returningPart(leanNeed float64) float64 {
 	const egress = 10 * mbit
 	s := newSite(1, map[string]float64{"eu": egress, "asia": egress, "us": egress, "oz": egress}, egress)
 	for _, region := range []string{"asia", "us", "oz"} {
-		s.connect(0, region, 4).need = 0.26 * egress / 8
+		serving := s.connect(0, region, 4)
+		serving.need, serving.leanNeed = 0.26*egress/8, leanNeed*egress/8
 	}
 	behind := s.connect(0, "eu", 4)
-	behind.catchingUp = true
-	if got := s.partsOf(egress, behind)[0]; got < 0.22 {
+	behind.catchingUp, behind.stalled = true, true
+	return s.partsOf(egress, behind)[0]
+}
+
+func TestAStalledRegionGetsWhatTheOthersCanSpareHalfWayToTheirBound(t *testing.T) {
+	for leanNeed, want := range map[float64]float64{0.1: 0.25, 0.22: 1 - 3*1.25*0.22} {
+		if got := returningPart(leanNeed); math.Abs(got-want) > 0.025 {
+			t.Errorf("beside regions that need %.2f each, the stalled one had %.3f of the egress, and should have %.3f", leanNeed, got, want)
+		}
+	}
+}
+
+// Each of the four regions needs 0.22 of the egress for its bound. So equal parts let all of them serve, though only just.
+// See journal/bugs/1980-a-region-stays-out-under-a-full-egress.md.
+func TestARegionReturnsIfTheEgressHoldsTheBoundForAll(t *testing.T) {
+	if knownbug.StillFails(t, "the region that is behind had only 0.") {
+		return
+	}
+	if got := returningPart(0.24); got < 0.22 {
 		t.Errorf("the region that is behind had only %.2f of the egress", got)
 	}
 }

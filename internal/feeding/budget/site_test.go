@@ -48,6 +48,9 @@ type conn struct {
 	feeds      int
 	catchingUp bool
 	need       float64
+	// leanNeed, unless zero, is the less that they could do with. stalled says that catching up gains nothing.
+	leanNeed float64
+	stalled  bool
 	// carries is the bytes that are acknowledged in a step. Zero is all.
 	carries int
 	// roundTrip, unless zero, is how long an acknowledgement takes. unacked has what was sent in each of its steps.
@@ -71,7 +74,7 @@ func (c *conn) acknowledge() {
 }
 
 func (c *conn) claim() precedence.Claim {
-	claim := precedence.Claim{Weight: float64(c.weight), Need: c.need, Feeds: cmp.Or(c.feeds, c.weight)}
+	claim := precedence.Claim{Weight: float64(c.weight), Need: c.need, LeanNeed: cmp.Or(c.leanNeed, c.need), Stalled: c.stalled, Feeds: cmp.Or(c.feeds, c.weight)}
 	if c.catchingUp {
 		claim.CatchingUp, claim.Behind = claim.Weight, claim.Feeds
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/precedence"
+	"github.com/larkfeed/freshet/internal/feeding/priority"
 )
 
 // SetCatchingUp says whether the stream's receiver, in another site, is loading or past the bound.
@@ -35,6 +36,7 @@ func (c *Conn) Claim() precedence.Claim {
 			sum.Behind++
 		}
 	}
+	sum.Stalled = c.hasStalled()
 	return sum
 }
 
@@ -55,6 +57,7 @@ func (c *Conn) claimOfModel(k *class) (claim precedence.Claim) {
 				catchingUp += weight
 			} else {
 				claim.Need += stream.need(c.framedAt)
+				claim.LeanNeed += stream.rateFor(c.framedAt, stream.demand[RowLane].Halfway, stream.demand[LayerLane].Halfway)
 			}
 		}
 	}
@@ -78,14 +81,19 @@ func (s *Stream) weight() float64 {
 }
 
 // need returns the bytes a second that the stream's waiting changes need to meet the target. The connection's lock is held.
-func (s *Stream) need(now time.Duration) (need float64) {
+func (s *Stream) need(now time.Duration) float64 {
+	return s.rateFor(now, s.demand[RowLane].Target, s.demand[LayerLane].Target)
+}
+
+// rateFor returns the bytes a second that meet a deadline in each lane that is waiting. The connection's lock is held.
+func (s *Stream) rateFor(now time.Duration, rows, layers priority.Due) (need float64) {
 	if s.waiting[LayerLane] {
-		need += s.demand[LayerLane].Target.Rate(now, math.Inf(1))
+		need += layers.Rate(now, math.Inf(1))
 	}
 	if k := s.class; s.waiting[RowLane] && k.hasBudget() {
 		// Rows are left until their deadline, so some partition's always need everything for a moment.
 		// One that stays short doubles its need with each frame.
-		need += s.demand[RowLane].Target.Rate(now, 2*k.rate/float64(max(len(k.queues[RowLane]), 1)))
+		need += rows.Rate(now, 2*k.rate/float64(max(len(k.queues[RowLane]), 1)))
 	}
 	return need
 }
@@ -121,30 +129,4 @@ func (c *Conn) applyPrecedence() {
 	for _, k := range yielding {
 		k.weight *= discount
 	}
-}
-
-// catchUpRecord is the least that a model has had to catch up on. Only a new least is a gain, so ground that is lost
-// by yielding must be made up before the model yields again.
-type catchUpRecord struct {
-	// streams is the most that have had rows to catch up on. Each that joins them brings a backlog, which is no loss.
-	streams    int
-	least      int64
-	gainsUntil time.Duration
-}
-
-// gainsInCatchingUp reports whether a model has rows to catch up on, and they have lately got fewer. The connection's lock is held.
-func (c *Conn) gainsInCatchingUp(k *class) bool {
-	streams, backlog := 0, int64(0)
-	for _, stream := range c.streams {
-		if stream.class == k && stream.catchingUp && stream.rowBacklog > 0 {
-			streams, backlog = streams+1, backlog+stream.rowBacklog
-		}
-	}
-	switch record := &k.catchUp; {
-	case streams == 0 || streams > record.streams:
-		*record = catchUpRecord{streams: streams, least: backlog}
-	case backlog < record.least:
-		record.least, record.gainsUntil = backlog, c.framedAt+gainsWithin
-	}
-	return c.framedAt < k.catchUp.gainsUntil
 }

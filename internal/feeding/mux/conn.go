@@ -118,6 +118,8 @@ type Conn struct {
 	rate     float64
 	framedAt time.Duration
 	weight   float64
+	// catchUp is for all of the connection's streams, whatever their models.
+	catchUp catchUpRecord
 	// lastTurnBytes is for TurnBytes.
 	lastTurnBytes int
 	// ping is the last one received. Marks are dated from it, so it and its arrival are kept twice, and read so that marks look older.

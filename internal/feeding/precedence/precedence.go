@@ -5,6 +5,9 @@
 // What comes first is the need, and not the appetite. On a full link a serving receiver would take every byte
 // to be fresher, and nobody would ever catch up. While nobody catches up, the rule changes nothing.
 //
+// A floor does not end a catch-up whose rows change faster than that. So for a region that has stalled under a shared egress,
+// the others give up half of the time between their target and their bound.
+//
 // Package budget applies it to a node's connections, package mux to a connection's models, and package share to the origin's nodes.
 // See journal/serving-comes-before-catching-up.md.
 package precedence
@@ -22,6 +25,9 @@ type Claim struct {
 	Weight, CatchingUp float64
 	// Need is the bytes a second that keep the serving receivers within their target. It may be +Inf.
 	Need float64
+	// LeanNeed keeps them half way from there to the bound. Stalled says that a catch-up will not end on what it gets.
+	LeanNeed float64
+	Stalled  bool
 	// Feeds counts the feeds, with a backlog or without, and Behind those whose receivers are catching up.
 	Feeds, Behind int
 }
@@ -30,6 +36,7 @@ type Claim struct {
 func (c Claim) Plus(other Claim) Claim {
 	return Claim{
 		Weight: c.Weight + other.Weight, CatchingUp: c.CatchingUp + other.CatchingUp, Need: c.Need + other.Need,
+		LeanNeed: c.LeanNeed + other.LeanNeed, Stalled: c.Stalled || other.Stalled,
 		Feeds: c.Feeds + other.Feeds, Behind: c.Behind + other.Behind,
 	}
 }

@@ -23,6 +23,8 @@ func (d Due) Rate(now time.Duration, most float64) float64 {
 type Demand struct {
 	// Target and Bound are the bytes that are most pressing if each change is to meet the staleness target, and the bound.
 	Target, Bound Due
+	// Halfway is the same for an age between the two, at which a receiver is late but still has time for a fault.
+	Halfway Due
 	// Lost is when the oldest change passes the bound. Its receiver refuses from then on, however soon it comes.
 	Lost time.Duration
 }
@@ -34,9 +36,10 @@ func (p *Planner) Demand(born time.Duration, bytes int64) Demand {
 		bound = standInBound
 	}
 	return Demand{
-		Target: Due{bytes, born + p.time(deadline(bound))},
-		Bound:  Due{bytes, born + p.time(lastCall(bound))},
-		Lost:   born + p.time(bound),
+		Target:  Due{bytes, born + p.time(deadline(bound))},
+		Bound:   Due{bytes, born + p.time(lastCall(bound))},
+		Halfway: Due{bytes, born + p.time((deadline(bound)+lastCall(bound))/2)},
+		Lost:    born + p.time(bound),
 	}
 }
 
@@ -61,7 +64,7 @@ func (q *scheduler) Demand(now time.Duration) Demand {
 		return q.demand
 	}
 	q.demand = q.planner.Demand(q.planner.time(oldest), 0)
-	for _, due := range []*Due{&q.demand.Target, &q.demand.Bound} {
+	for _, due := range []*Due{&q.demand.Target, &q.demand.Halfway, &q.demand.Bound} {
 		bytes, by := q.deadlines.mostPressing(q.now, oldest, q.planner.tick(due.By)-oldest)
 		*due = Due{bytes, q.planner.time(by)}
 	}
