@@ -613,7 +613,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1265: [A third relay never got its imports, and the next region refused](1265-a-third-relay-never-gets-its-imports.md)
 - 1266: [A region refused beside idle bandwidth](1266-a-region-refuses-beside-idle-bandwidth.md)
 - 1860: [Late rows do not borrow an idle share](1860-late-rows-do-not-borrow.md) (open)
-- 1980: [A region stays out after a short cut, if the egress only just misses the target](1980-a-region-stays-out-under-a-full-egress.md) (open)
+- 1980: [A region stays out after a short cut, if the egress only just misses the target](1980-a-region-stays-out-under-a-full-egress.md) (fixed in part)
 - 1270: [Some bytes cross a link outside its budget](1270-bytes-outside-the-budget.md) (open)
 - 1920: [A region that returns makes the others staler, though each has its own link](1920-a-returning-region-slows-the-others-on-direct-links.md) (open)
 - 1269: [A failing name server erased the last answer, and stranded nodes that started](1269-a-failing-name-server-strands-nodes.md) (fixed in part)
