@@ -26,8 +26,12 @@ type Reserve struct {
 }
 
 // OpenReserve takes over what earlier runs have reserved in a folder, which must be locked.
+// It leaves the file to a backup that has linked it, and reserves anew.
 func OpenReserve(path string) *Reserve {
 	r := &Reserve{folder: osFolder(path)}
+	if info, err := os.Stat(r.path()); err == nil && isLinked(info) {
+		_ = os.Remove(r.path()) // a folder that refuses this fails the node's next write
+	}
 	r.measure()
 	return r
 }

@@ -41,3 +41,20 @@ func TestAReserveIsRoomOnlyForTheFolderThatItCovers(t *testing.T) {
 		t.Errorf("a write beyond the reserve: %v", err)
 	}
 }
+
+func TestAReserveChangesNoFileThatABackupHasLinked(t *testing.T) {
+	const size = 2 << 20
+	path, backup := t.TempDir(), filepath.Join(t.TempDir(), ReserveFile)
+	OpenReserve(path).Keep(size)
+	if err := os.Link(filepath.Join(path, ReserveFile), backup); err != nil {
+		t.Fatal(err)
+	}
+	OpenReserve(path).Keep(size / 2)
+	for file, want := range map[string]int64{backup: size, filepath.Join(path, ReserveFile): size / 2} {
+		if info, err := os.Stat(file); err != nil {
+			t.Error(err)
+		} else if info.Size() != want {
+			t.Errorf("%s has %d bytes, and should have %d", file, info.Size(), want)
+		}
+	}
+}
