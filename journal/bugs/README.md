@@ -773,6 +773,8 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 2023: [A dead mirror's rows expired while a plain publisher went on](2023-a-dead-mirror-expires-beside-a-plain-publisher.md)
 - 2024: [A checkpoint that was copied into a larger table was refused](2024-a-grown-vocabulary-is-refused.md)
 - 2027: [A dead mirror stopped no clock while trainers could not reach the leader of group 0](2027-a-detour-hides-a-dead-mirror.md)
+- 2000, 2001: [A full region held back the expiry or rollback that would have freed it](2000-a-full-region-holds-back-its-own-deletes.md)
+- 2040: [A restarted origin node changed a file of its hard-linked backup](2040-a-node-changes-its-backup.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -18,6 +19,8 @@ type holding struct {
 	served bool
 	// hostAge is that of the freshest host that serves it, or zero.
 	hostAge time.Duration
+	// hasRoom says that some relay has not stopped taking its rows for lack of memory.
+	hasRoom bool
 }
 
 func newHoldings(partitions int) holdings {
@@ -38,6 +41,7 @@ func (all holdings) add(relay *report.Relay, older int32) {
 		if age := relay.Ages[i] + older; relay.Ages[i] >= 0 && (h.age == unknownAge || age < h.age) {
 			h.age = age
 		}
+		h.hasRoom = h.hasRoom || !slices.Contains(relay.Stopped, relay.Partitions[i])
 		h.rows = max(h.rows, relay.Rows[i])
 		var hostAge time.Duration
 		if i < len(relay.ServedAges) {

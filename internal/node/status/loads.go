@@ -60,16 +60,16 @@ func pacingRegions(now time.Duration, cluster *config.Config, reports []*report.
 		paced.HostsServe = hostsServe
 		hasRows = hasRows || heard.rows() > 0 || lastHeard.rows() > 0
 
-		ageHeard, age := pacingAges(heard, lastHeard, cluster.Staleness.Bound)
+		ageFed, age := pacingAges(heard, lastHeard, cluster.Staleness.Bound)
 		in := m.inflowOf(region.Name)
 		hasHosts := hosts.Ready+notReady(hosts).Count > 0
 		// A relay reports only over its own link to the origin. One that has lost that link serves on if a neighbour feeds it.
 		if detour := in.byNeighbours; detour.partitions > 0 && !allHeard && heard.age() == nil {
 			hasHosts = hasHosts || paced.Unheard
 			in.budget = min(in.budget, detour.budget)
-			ageHeard, age = max(ageHeard, detour.age), max(age, detour.age)
+			ageFed, age = max(ageFed, detour.age), max(age, detour.age)
 			if in.partitionsFed >= cluster.Partitions {
-				age, paced.CutOff = ageHeard, false
+				age, paced.CutOff = ageFed, false
 			}
 		}
 		bitsPerSecond := max(in.budget, in.used, 1)
@@ -78,7 +78,7 @@ func pacingRegions(now time.Duration, cluster *config.Config, reports []*report.
 			regions = append(regions, paced)
 			continue
 		}
-		if ageHeard > trendSpan {
+		if ageFed > trendSpan {
 			// Rows have waited for as long as use is measured over. So that is all that gets through, whatever the budget.
 			bitsPerSecond = max(in.used, 1)
 		}
@@ -94,18 +94,23 @@ func pacingRegions(now time.Duration, cluster *config.Config, reports []*report.
 	return regions, hasRows
 }
 
-// pacingAges returns the age of a region's stalest partition: among those whose relays report, and among all.
-// It leaves out one with no proof of its age, and one that is cut off and past the bound. With none left, an age is negative.
-func pacingAges(heard, lastHeard holdings, bound time.Duration) (ofHeard, ofAll time.Duration) {
-	ofHeard, ofAll = unknownAge, unknownAge
-	for p := range heard {
-		if heard[p].age != unknownAge {
-			ofHeard = max(ofHeard, time.Duration(heard[p].age)*ageUnit)
-		} else if age := time.Duration(lastHeard[p].age) * ageUnit; age <= bound {
+// pacingAges returns the age of a region's stalest partition: among those whose relays report and have room, and among all.
+// It leaves out one with no proof of its age, and one that is past the bound because it is cut off or full. Holding
+// loads back does nothing for that one, and if it is full, only their deletes can free it. With none left, an age is negative.
+func pacingAges(heard, lastHeard holdings, bound time.Duration) (ofFed, ofAll time.Duration) {
+	ofFed, ofAll = unknownAge, unknownAge
+	for p, h := range heard {
+		isFed := h.age != unknownAge && h.hasRoom
+		if h.age == unknownAge {
+			h = lastHeard[p]
+		}
+		if age := time.Duration(h.age) * ageUnit; isFed {
+			ofFed = max(ofFed, age)
+		} else if age <= bound {
 			ofAll = max(ofAll, age)
 		}
 	}
-	return ofHeard, max(ofAll, ofHeard)
+	return ofFed, max(ofAll, ofFed)
 }
 
 // inflow sums up the links into a region.
