@@ -338,5 +338,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against the set-aside folders](tries-against-the-set-aside-folders.md)
 - [Tries against the roster of mirrors](tries-against-the-roster-of-mirrors.md)
 - [Tries against restarts and readers](tries-against-restarts-and-readers.md)
+- [Tries against undoing deletes, moving groups and upgrading](tries-against-undoing-and-upgrading.md)
 
 [bugs/](bugs/README.md) has the bugs against the promises, one file each.
