@@ -18,8 +18,8 @@ One guess at a fix of 2042 was wrong. Forcing a collection after every eight ste
 The old cluster had certificates, two regions, two models, a history and contested rows. Its releases were live, ready, loading and aborted. It was upgraded by [the manual's steps](../docs/upgrade.md#upgrade-when-a-protocol-has-changed), once to each of the two commits.
 
 - Every row and tower was the same at the origin and on each relay and host. So were an export, and one with `--at` from before the upgrade.
-- The old README's PyTorch trainer and ranker ran with both libraries, and the scores were the trainer's. Its Go program ran with both too. The second run had time only for the rankers and the old trainer.
-- A rollback of each model to before the upgrade gave every row back.
+- The old README's PyTorch trainer and ranker ran with both libraries, and the scores were the trainer's. Its Go program ran with both too. The second run was stopped by its time limit after the trainers.
+- In the first run, a rollback of each model to before the upgrade gave every row back.
 - The script then demanded the same of an import of the old export, and failed. A smaller run showed one difference, which is meant: an import voids the mirror's record in a tower's row of tags.
 
 The archive `4783cbfe-models` is a small cluster of that kind. `TestStoredModelsKeepTheirRowsReleasesAndHistory` opens it in 4 s. It failed when yielded rows were replayed as plain writes, and when an export of a past moment took newer rows.
