@@ -339,5 +339,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against the roster of mirrors](tries-against-the-roster-of-mirrors.md)
 - [Tries against restarts and readers](tries-against-restarts-and-readers.md)
 - [Tries against undoing deletes, moving groups and upgrading](tries-against-undoing-and-upgrading.md)
+- [Tries against the core, with full nodes and full links](tries-against-the-core-with-full-nodes.md)
 
 [bugs/](bugs/README.md) has the bugs against the promises, one file each.
