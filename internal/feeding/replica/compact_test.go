@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestAHostGivesBackTheMemoryOfDeletedRows(t *testing.T) {
@@ -60,5 +62,48 @@ func expectMemoryBack(t *testing.T, c *chain, node *replica.Node) {
 				t.Fatalf("row %d is wrong", id)
 			}
 		})
+	}
+}
+
+// They lie on the heap until they are moved, and then take their memory twice.
+func TestFewRevivedRowsGatherBetweenTwoLooks(t *testing.T) { expectFewRevivedRows(t, newPair(t)) }
+
+func TestFewRevivedRowsGatherDuringASave(t *testing.T) {
+	if knownbug.StillFails(t, "rows are still on the heap") {
+		return
+	}
+	p := newPair(t)
+	defer p.origin.Copy(partition.BaseModel.Copy(0)).KeepSlots()()
+	expectFewRevivedRows(t, p)
+}
+
+func expectFewRevivedRows(t *testing.T, p *pair) {
+	const rows, atOnce = 4000, 100
+	old := row.NewTable("old", row.FP32, 256)
+	held, version := p.origin.Copy(partition.BaseModel.Copy(0)), row.Version(0)
+	for _, value := range [][]byte{nil, make([]byte, old.Width())} {
+		for first := uint64(0); first < rows; first += atOnce {
+			var writes []exporter.Write
+			for id := first; id < first+atOnce; id++ {
+				writes = append(writes, exporter.Write{Table: old, Key: old.Key(id), Value: value})
+			}
+			version++
+			held.Commit(p.now, version, writes)
+			p.now += 50 * time.Millisecond
+			p.origin.Tick(p.now)
+		}
+	}
+	table, revived := held.Partition.Rows.Existing(old), 0
+	for id := range uint64(rows) {
+		slot, found := table.Find(old.Key(id))
+		if !found || table.Row(slot).Deleted() {
+			t.Fatalf("row %d has not come back", id)
+		}
+		if slab, _ := slot.Place(); slab > 0 {
+			revived++
+		}
+	}
+	if revived > rows/8 {
+		t.Errorf("%d of %d rows are still on the heap", revived, rows)
 	}
 }

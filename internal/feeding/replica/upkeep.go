@@ -25,8 +25,9 @@ type upkeep struct {
 	stillSince time.Duration
 
 	nextSettle time.Duration
-	// nextCompaction is when to look for a sparse table again.
+	// nextCompaction is when to look for a sparse table again, unless the rows grow to compactAtBytes first.
 	nextCompaction time.Duration
+	compactAtBytes int64
 
 	sampledCeiling ceilingSample
 }
@@ -61,9 +62,11 @@ func (c *Copy) settle(now time.Duration) {
 }
 
 // compact gives back the memory of deleted rows, one step a tick.
+//
+// Revived rows are in memory twice while they move, since the heap gives theirs back late. So it looks whenever the rows have grown, and few gather.
 func (c *Copy) compact(now time.Duration) {
-	const looksPerTarget = 10
-	if now < c.upkeep.nextCompaction {
+	const looksPerTarget, grownPart, leastGrowth = 10, 64, 256 << 10
+	if now < c.upkeep.nextCompaction && c.rowBytes() < c.upkeep.compactAtBytes {
 		return
 	}
 	// Saves, sweeps, comparisons and verifications go through the rows over many turns of the lock.
@@ -78,8 +81,10 @@ func (c *Copy) compact(now time.Duration) {
 	if c.saves.Load() > 0 || c.upkeep.sweeping || comparing {
 		return
 	}
+	c.upkeep.nextCompaction = now
 	if !c.Partition.Compact(now, c.Node.slack()) {
 		c.upkeep.nextCompaction = now + c.Options.Target/looksPerTarget
+		c.upkeep.compactAtBytes = c.rowBytes() + max(c.rowBytes()/grownPart, leastGrowth)
 	}
 }
 
