@@ -31,7 +31,7 @@ A model that wrote neither change read [tickets](tickets.md) and [the order of a
 
 ## Leads
 
-- A later batch that fails by a timeout may have landed. A load then sends its own value over it, so a host can serve the two in the wrong order.
+- A later batch that fails by a timeout may have landed. A load then sends its own value over it, so a host can serve the two in the wrong order. This was then shown and fixed, as [bug 1610](bugs/1610-load-lands-over-a-batch-in-doubt.md). The known issues later listed it again by mistake, from this line.
 - `Load.Parts` makes each part a call of its own, so the later parts land over batches that began after the first.
 - A guess from an orphaned log takes a copy whose ticket had lapsed for one that was published.
 - A request that is older than a million rows of its group is claimed even if it shares no row. That was not timed on quiet cores.

@@ -576,6 +576,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1321: [A Helm upgrade stopped every plain host](1321-helm-upgrade-stops-hosts.md)
 - 1324: [`freshet plan` wrote another cluster than it sized, in too little memory](1324-the-plan-is-not-the-cluster.md)
 - 1325: [Kubernetes 1.31, a permanent alert, ZFS's cache, and steal time](1325-four-assumptions-about-the-outside.md)
+- 2103: [A restore into a new cluster brings back a retired first release, empty](2103-retired-release-returns-empty.md)
 - 1326: [The manual contradicted itself in 17 places](1326-the-manual-contradicts-itself.md)
 - 2102: [`attach` takes two embeddings under each other's tables](2102-embeddings-under-each-others-tables.md) (open)
 - 1420: [A C or Go ranker followed a release that had an extra table](1420-c-ranker-follows-an-extra-table.md)

@@ -96,6 +96,9 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 		return nil, err
 	}
 	manifest := &Manifest{Layout: e.Salvage.layout(), Cluster: e.cluster(), Partitions: partitions, AllTables: all, Live: live, Salvage: e.Salvage}
+	if manifest.Ended, err = e.endedFirstReleases(ctx); err != nil {
+		return nil, err
+	}
 	if e.Salvage != nil {
 		manifest.Salvage.HasOutlived = e.Salvage.HasDeletes
 	}

@@ -205,7 +205,14 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 	if err := run.restoreSwitches(ctx, files); err != nil {
 		return nil, fmt.Errorf("all rows were published, but the release that the export was serving is not live: %w", err)
 	}
-	if err := run.giveReceipts(ctx, files, record, func(table string) bool { return isLeaving(table) && !run.awaitsOperator(files, table) }); err != nil {
+	unclosed, err := run.settleFirstReleases(ctx, files)
+	if err != nil {
+		return nil, err
+	}
+	isLeft := func(table string) bool {
+		return isLeaving(table) && !run.awaitsOperator(files, table) && !slices.Contains(unclosed, catalog.ReleaseOf(table))
+	}
+	if err := run.giveReceipts(ctx, files, record, isLeft); err != nil {
 		return nil, err
 	}
 	return run.outcomes, run.checkServed(ctx, files)

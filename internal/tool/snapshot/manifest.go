@@ -50,6 +50,8 @@ type Manifest struct {
 	Retired   []string `json:"retired,omitempty"`
 	// Live has the regions of each release that was live when the export began. Earlier versions of Freshet do not record it.
 	Live map[string][]string `json:"live,omitempty"`
+	// Ended has the models' first releases that were retired. 102c2244 and earlier do not record it.
+	Ended []string `json:"ended,omitempty"`
 	// Salvage is nil for an export.
 	Salvage *Salvage `json:"salvage,omitempty"`
 }

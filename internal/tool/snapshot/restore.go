@@ -10,7 +10,6 @@ package snapshot
 // A salvage leaves the switch to the operator, so there the release stays open until a run that follows the switch.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -124,7 +123,7 @@ func (r restoration) mayLeave(served *freshetv1.Release) (bool, error) {
 // isLeaving reports whether some region that serves a release is to switch, or the export does not show that it may stay.
 // An empty first release that an earlier run has left open counts too, if the regions have switched since.
 func (r restoration) isLeaving(served *freshetv1.Release) (bool, error) {
-	if served.Name == cmp.Or(served.Model, catalog.BaseRelease) && len(served.LiveIn) == 0 && r.wasRefused[served.Name] {
+	if isFirstRelease(served) && len(served.LiveIn) == 0 && r.wasRefused[served.Name] {
 		return r.isEmpty(served.Name)
 	}
 	mayLeave, err := r.mayLeave(served)
