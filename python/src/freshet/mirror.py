@@ -35,7 +35,7 @@ from freshet.lag import earliest
 from freshet.lag_reporter import Reported
 from freshet.leaving import is_a_chosen_exit, is_request_to_stop, left_out, why_the_program_ends
 from freshet.owner import Owner
-from freshet.proofs import ANY_SIZE, Proofs
+from freshet.proofs import ANY_SIZE, Proofs, proven_by
 from freshet.publisher import Publisher
 from freshet.releases import name_in
 from freshet.sender import LAYER, Description, Options, RowQueue, Sender, TowerQueue
@@ -419,7 +419,7 @@ class Mirror:
         with self._reading(list(self._embeddings)):
             receipts = first_publish.look(self._proofs.claims({each.lineage: each.rows for each in self._embeddings}))
             replaces = self._options.other_run == "replace"
-            proven = {table: set(() if replaces else receipt.proven) for table, receipt in receipts.items()}
+            proven = {table: set() if replaces else proven_by(receipt, table) for table, receipt in receipts.items()}
             empty = [] if replaces else self._check_descent(proven)
         # Only a mirror that is alone knows that no rank has a proof for an empty table.
         anew = list(self._tables) if replaces else [] if self._is_sharded else empty

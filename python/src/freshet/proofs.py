@@ -32,7 +32,7 @@ from freshet.errors import FreshetError
 from freshet.origin import OriginReader
 from freshet.owner import Owner
 from freshet.succession import Lineage
-from freshet.v1.release_pb2 import RecordProofsRequest
+from freshet.v1.release_pb2 import Receipt, RecordProofsRequest
 
 #: How many proofs of a table the origin takes at a time.
 _MOST_PROOFS = 1024
@@ -49,6 +49,23 @@ def draw_name() -> int:
 
 def digest_of_all(numbers: Iterable[int]) -> int:
     return xxhash.xxh3_64_intdigest(repr(list(numbers)).encode())
+
+
+def name_in_table(run: int, table: str) -> int:
+    """The tables of a trainer share its run, and one table's weights must prove nothing for another.
+
+    Checkpoints carry these, so the formula must not change. Those of 102c2244 and before carry the run itself.
+    """
+    return _bound(run, table) >> 1
+
+
+def proven_by(receipt: Receipt, table: str) -> set[int]:
+    """The name of a table's present run needs no record."""
+    return {*receipt.proven, name_in_table(receipt.run, table)} if receipt.run else set(receipt.proven)
+
+
+def _bound(proof: int, table: str) -> int:
+    return digest_of_all([-3, xxhash.xxh3_64_intdigest(table.partition("@")[0].encode()), proof])
 
 
 def _limited(proof: int, rows: int) -> int:
@@ -87,7 +104,7 @@ class Proofs:
         """All by which the model could prove its descent. sizes has the embeddings' numbers of rows."""
         self._at_attach = {lineage: lineage.digest() for lineage in self._lineages}
         self._parameters_at_attach = {lineage: lineage.digest_without_buffers() for lineage in self._lineages}
-        joint = _joint(self._at_attach), _joint(self._parameters_at_attach), _as_first(self._at_attach)
+        joint = *_joints(self._at_attach), *_joints(self._parameters_at_attach), _as_first(self._at_attach)
         claims = {
             each: {self._at_attach[each], self._parameters_at_attach[each], *joint}.union(*each.names())
             for each in self._lineages
@@ -113,9 +130,9 @@ class Proofs:
 
     def unproven(self, lineage: Lineage, proven: Collection[int]) -> list[bool]:
         """For each parameter, whether it lacks a proof among the claims that the origin has confirmed."""
-        is_checkpoint = self._at_attach[lineage] in proven or _joint(self._at_attach) in proven
+        is_checkpoint = self._at_attach[lineage] in proven or not _joints(self._at_attach).isdisjoint(proven)
         if self._at_attach[lineage] == self._parameters_at_attach[lineage]:  # It has no buffers.
-            is_checkpoint |= _joint(self._parameters_at_attach) in proven
+            is_checkpoint |= not _joints(self._parameters_at_attach).isdisjoint(proven)
         is_first = _as_first(self._at_attach) in proven
         has_saved_parameters = self._parameters_at_attach[lineage] in proven
         return [
@@ -174,7 +191,7 @@ class Proofs:
         self._stopped.set()
 
     def _name_of(self, lineage: Lineage) -> int:
-        run = self._runs[lineage.table.name]
+        run = name_in_table(self._runs[lineage.table.name], lineage.table.name)
         return digest_of_all([run]) >> 1 if lineage in self._limits else run
 
     def _note_save(self, lineage: Lineage) -> bool:
@@ -222,7 +239,8 @@ class Proofs:
                     request.tables[table].proofs.append(proof)
                 for table, each in request.tables.items():
                     each.run = receipts[table].run
-                    each.proofs.append(self._runs[table])  # A rank that began later may have renamed the run.
+                    # A rank that began later may have renamed the run.
+                    each.proofs.extend([self._runs[table], name_in_table(self._runs[table], table)])
                 for lineage, limit in self._limits.items():
                     if lineage.table.name in request.tables:  # The origin forgets the oldest proofs.
                         request.tables[lineage.table.name].proofs.append(_limited(self._name_of(lineage), limit))
@@ -236,7 +254,7 @@ class Proofs:
         batch: list[tuple[str, int]] = []
         while proof := self._unsent.get():
             batch.append(proof)
-            if self._unsent.empty() or len(batch) == _MOST_PROOFS - 1 - 2 * len(self._limits):
+            if self._unsent.empty() or len(batch) == _MOST_PROOFS - 2 - 2 * len(self._limits):
                 yield batch
                 batch = []
         if batch:
@@ -244,9 +262,18 @@ class Proofs:
 
 
 def _joint(digests: Mapping[Lineage, int]) -> int:
+    return digest_of_all(sorted(_bound(digest, lineage.table.name) for lineage, digest in digests.items()))
+
+
+def _joint_in_any_order(digests: Mapping[Lineage, int]) -> int:
     return digest_of_all(sorted(digests.values()))
+
+
+def _joints(digests: Mapping[Lineage, int]) -> set[int]:
+    """The origin may have the second from 102c2244 or before."""
+    return {_joint(digests), _joint_in_any_order(digests)}
 
 
 def _as_first(digests: Mapping[Lineage, int]) -> int:
     """It is recorded like a proof, and says that the run began with these weights."""
-    return digest_of_all([0, _joint(digests)])
+    return digest_of_all([0, _joint_in_any_order(digests)])

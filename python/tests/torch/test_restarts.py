@@ -786,14 +786,19 @@ def test_a_tower_with_other_names_is_refused_before_its_tables_are_opened(publis
     assert publisher._origin(lambda: True).list_receipts(["exact", "tower"]) == before
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="2102")
-def test_two_embeddings_under_each_others_tables_are_refused(publisher):
-    model, restarted = (nn.ModuleList(nn.Embedding(500, 8) for _ in range(2)) for _ in range(2))
+@pytest.mark.parametrize("are_frozen", [False, True])
+def test_two_embeddings_under_each_others_tables_are_refused(publisher, are_frozen):
+    def attach(optimizer, first, second, tower, **options):
+        return freshet.torch.attach(publisher, optimizer, {"first": first, "second": second, "tower": tower}, **options)
+
+    model, restarted = (nn.ModuleList([nn.Embedding(500, 8), nn.Embedding(500, 8), nn.Linear(8, 1)]) for _ in range(2))
+    model[:2].requires_grad_(not are_frozen)
     optimizer = optim.SGD(model.parameters(), lr=0.1)
-    with freshet.torch.attach(publisher, optimizer, {"first": model[0], "second": model[1]}, other_run="replace"):
-        (model[0](torch.arange(500)) * model[1](torch.arange(500))).sum().backward()
+    with attach(optimizer, *model, other_run="replace"):
+        model[2](model[0](torch.arange(500)) * model[1](torch.arange(500))).sum().backward()
         optimizer.step()
         checkpoint = through_a_file(model.state_dict())
     restarted.load_state_dict(checkpoint)
     with pytest.raises(ValueError, match=REFUSAL):
-        freshet.torch.attach(publisher, [], {"first": restarted[1], "second": restarted[0]}).close()
+        attach([], restarted[1], restarted[0], restarted[2]).close()
+    attach([], *restarted).close()
