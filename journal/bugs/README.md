@@ -576,9 +576,13 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1321: [A Helm upgrade stopped every plain host](1321-helm-upgrade-stops-hosts.md)
 - 1324: [`freshet plan` wrote another cluster than it sized, in too little memory](1324-the-plan-is-not-the-cluster.md)
 - 1325: [Kubernetes 1.31, a permanent alert, ZFS's cache, and steal time](1325-four-assumptions-about-the-outside.md)
+- 2100: [A generator in a `Ranker`'s model starts over at each refresh](2100-generator-starts-over.md) (fixed in part)
+- 2110: [A copy of a `Ranker` refused a buffer that its load hook had filled](2110-a-copy-of-a-ranker-refuses-a-filled-buffer.md)
+- 2111: [A `Ranker` refuses a batch in which its model has cast a feature](2111-a-batch-that-the-model-casts-is-refused.md) (open)
+- 2101: [A graph of a `Ranker` keeps its old towers](2101-graph-keeps-old-towers.md)
 - 2103: [A restore into a new cluster brings back a retired first release, empty](2103-retired-release-returns-empty.md)
 - 1326: [The manual contradicted itself in 17 places](1326-the-manual-contradicts-itself.md)
-- 2102: [`attach` takes two embeddings under each other's tables](2102-embeddings-under-each-others-tables.md) (open)
+- 2102: [`attach` takes two embeddings under each other's tables](2102-embeddings-under-each-others-tables.md)
 - 1420: [A C or Go ranker followed a release that had an extra table](1420-c-ranker-follows-an-extra-table.md)
 - 1421: [A restart without a checkpoint replaced the live model, if no trained row was in the sample](1421-trained-rows-outside-the-sample.md)
 - 1423: [A persistent buffer of integers outside the towers was served untrained](1423-integer-buffer-outside-a-tower.md)

@@ -440,6 +440,21 @@ def test_a_state_that_began_as_a_weight_may_be_passed_back_after_a_refresh(reade
         assert torch.equal(ranker(step, state), trained(step, state))
 
 
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="2111")
+def test_a_batch_in_which_the_model_has_cast_a_feature_may_be_scored_after_a_refresh(reader, publish):
+    def step(model, batch):
+        batch["x"] = batch["x"].float()
+        return model.layer.weight * batch["x"]
+
+    publish(Scoring())
+    ranker, batch = ranker_of(reader, Scoring()), {"x": torch.ones(4, dtype=torch.float64)}
+    with torch.no_grad():
+        ranker(step, batch)
+        trained = publish(Scoring())
+        ranker.refresh()
+        assert torch.equal(ranker(step, batch), trained(step, batch))
+
+
 def test_a_result_that_a_later_compiled_call_caches_outside_the_model_raises(reader, publish):
     publish(Scoring())
     ranker, kept = ranker_of(reader, Scoring()), []

@@ -1,5 +1,6 @@
 """A ranker's buffer that is not persistent has its trainer's values, or is refused."""
 
+import copy
 import subprocess
 
 import pytest
@@ -135,6 +136,12 @@ def test_a_ranker_may_fill_a_buffer_from_each_load_of_its_weights(train, reader)
     train(torch.zeros(1))
     ranker = freshet.torch.Ranker(reader, model, {"fp32": model})
     train(torch.zeros(1))
+    ranker.refresh()
+    assert ranker() == ranker.model.bias
+    assert copy.deepcopy(ranker)() == ranker()
+    for _ in range(2):
+        freshet.torch.load_dense(reader, "fp32", model)
+    train(torch.ones(1))  # as by a trainer that has resumed, and whose own hook has filled its buffer
     ranker.refresh()
     assert ranker() == ranker.model.bias
 

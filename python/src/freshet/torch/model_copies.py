@@ -2,7 +2,7 @@
 
 import copy
 import weakref
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 
 import torch
@@ -30,10 +30,16 @@ class ModelCopy:
         return [each for each in (*self.tensors, *self.model.parameters(), *self.model.buffers()) if each.is_cuda]
 
 
-def copy_model(model: nn.Module, own: Collection[torch.Tensor], fixed: Iterable[object]) -> ModelCopy:
-    """The copy shares the model's parameters and buffers, and the fixed objects, apart from the tensors in own."""
+def copy_model(
+    model: nn.Module, own: Collection[torch.Tensor], fixed: Iterable[object], others: Mapping[int, object] = {}
+) -> ModelCopy:
+    """The copy shares the model's parameters and buffers, and the fixed objects, apart from the tensors in own.
+
+    It has each of others in the place of the object with that id.
+    """
     private = set(map(id, own))
     shared = {id(each): each for each in (*model.parameters(), *model.buffers(), *fixed) if id(each) not in private}
+    shared |= others
     vocabularies: dict[int, object] = {}
     list(data_of([model], shared.values(), vocabularies))
     memo = shared | {key: copy.copy(each) for key, each in vocabularies.items()}  # deepcopy goes entry by entry.

@@ -33,6 +33,7 @@ from freshet.torch.exports import restore_ties
 from freshet.torch.fit import Tables, check_fit, check_options, exported_release, move_stand_ins
 from freshet.torch.fixed import Fixed
 from freshet.torch.freshness import Freshness
+from freshet.torch.generators import Generators
 from freshet.torch.model_copies import ModelCopy, Retired, copy_model, drop_graphs, take_settings, wait_for_gpus
 from freshet.torch.modes import redo_eval, tensors_that_modes_may_change, undo_eval
 from freshet.torch.moments import compile_lock, untraced
@@ -53,6 +54,7 @@ _LEAST_PAUSE = 0.1
 #: For how long a refresh waits for the calls of the copy that it has replaced. Later, a call makes the search.
 _SEARCH_WAIT = 0.1
 _TENSOR = {torch.Tensor}
+_MAKE_FX, _PRE_DISPATCH = torch._C._TorchDispatchModeKey.PROXY, torch._C.DispatchKey.PreDispatch
 _THREAD_NAME = "freshet-ranker"
 
 _log = logging.getLogger("freshet")
@@ -105,12 +107,13 @@ class Ranker(ConnectedModule):
         check_copies_stand_alone(model, self._paths.values(), self._fixed)
         check_tensors_travel(model, self._paths.values(), self._fixed)
         check_no_cache(model, self._paths.values(), self._fixed)
+        self._refresher = _Refresher()
         self._template = self._copy(model, tower_tensors(model, self._paths.values()) | self._written(model))
         undo_eval(self._template.model)
         self._exported_release = exported_release(reader, self._template.modules)
         #: The last release that the model has served. A copy of the Ranker falls back on it.
         self._fitting: Tables | None = None
-        self._refresher = _Refresher()
+        self._refresher.generators.find_in(self._template.model, self._fixed.listed)
         self._refresher.outside.trust(self._fixed.listed)
         self.refresh()
         weights = tower_tensors(model, self._paths.values())
@@ -133,6 +136,7 @@ class Ranker(ConnectedModule):
         super().__setstate__(state)  # type: ignore[no-untyped-call]
         self._template = self._copy(self._model, self._written(self._model))
         self._fixed.serve(self._model)
+        self._refresher.generators.find_in(self._template.model, self._fixed.listed)
         self._refresher.outside.trust(self._fixed.listed)
 
     @property
@@ -236,6 +240,7 @@ class Ranker(ConnectedModule):
                 if has_passed:
                     check.own = {storage for storage in check.own | trace.made if storage() is not None}
         refresher.outside.shapes.add(shapes)
+        refresher.generators.note_call(serving.model)
         refresher.has_answered = check.has_passed_a_call = True
         return answer
 
@@ -337,7 +342,7 @@ class Ranker(ConnectedModule):
         return {}
 
     def _copy(self, model: nn.Module, own: Collection[torch.Tensor]) -> ModelCopy:
-        return copy_model(model, own, self._fixed.listed)
+        return copy_model(model, own, [*self._fixed.listed, *self._refresher.generators.as_given])
 
     def _load_tower(self, reader: Reader, table: str, model: nn.Module) -> LoadedTower:
         tower = model.get_submodule(self._paths[table])
@@ -361,7 +366,8 @@ class Ranker(ConnectedModule):
 
     def _serve(self, template: ModelCopy, scope: calls.Scope, versions: dict[str, int]) -> None:
         refresher = self._refresher
-        fresh = self._copy(template.model, self._written(template.model))
+        generators = refresher.generators.for_next_copy()
+        fresh = copy_model(template.model, self._written(template.model), self._fixed.listed, generators)
         redo_eval(fresh.model)
         self._fixed.serve(fresh.model)
         wait_for_gpus(fresh.on_gpus())  # Calls may come on other streams than the one that has loaded it.
@@ -370,6 +376,7 @@ class Ranker(ConnectedModule):
         layers, scope.check.weights = layers_with(weights, fresh.modules), weights
         # Once this copy has been replaced, and its last call has ended, no call has a right to its layers.
         weakref.finalize(scope, refresher.old_weights.guard, layers).atexit = False
+        refresher.generators.watch(fresh.model, generators, scope)  # Its finalizer runs before that one.
         if refresher.serving:
             refresher.retired.add(refresher.serving[0])
         with refresher.old_weights.lock:
@@ -393,8 +400,7 @@ class Ranker(ConnectedModule):
 
     @untraced
     def _current(self, args: Any, kwargs: Any) -> tuple[ModelCopy, calls.Scope, Trace | None]:
-        is_traced = torch.jit.is_tracing() or torch._guards.active_fake_mode()  # type: ignore[attr-defined, no-untyped-call]
-        if is_traced:
+        if _is_making_a_graph():
             raise RuntimeError(
                 "an export or a trace of a freshet.torch.Ranker would keep today's dense layers for good: "
                 "export its model, and put the loaded program's module in a Ranker"
@@ -442,6 +448,7 @@ class _Refresher:
         self.scopes: list[weakref.ref[calls.Scope]] = []
         self.has_answered = False  # whether a traced call has
         self.retired = Retired()
+        self.generators = Generators()
         self.versions: dict[str, int] = {}
         self.records: dict[str, Record] = {}
         self.release: str | None = None
@@ -495,6 +502,16 @@ class _Refresher:
                 f"the dense layers are overdue, and did not come in {timeout:g} s: try again, or in another region"
             )
         attempt.result()
+
+
+def _is_making_a_graph() -> bool:
+    """Whether this thread is. get_proxy_mode would also see another thread's export."""
+    return bool(
+        torch.jit.is_tracing()  # type: ignore[attr-defined, no-untyped-call]
+        or torch._guards.active_fake_mode()
+        or torch._C._get_dispatch_mode(_MAKE_FX)
+        or torch._C._dispatch_tls_is_dispatch_key_included(_PRE_DISPATCH)
+    )
 
 
 @untraced

@@ -17,7 +17,7 @@ from freshet.torch import loaded_towers, record
 from freshet.torch.layout import LAYOUT_ID, Layout, buffers_id, bytes_in, eval_tag, tags_id, tags_in
 from freshet.torch.modes import as_the_trainer_was, redo_eval, undo_eval
 from freshet.torch.rounding import check_rounding
-from freshet.torch.unsaved import buffers_to_load
+from freshet.torch.unsaved import buffers_to_load, noting_filled
 
 #: How long load_dense waits for a tag that its weights have overtaken, and how often it looks.
 _TAG_TIMEOUT, _TAG_PAUSE = 5.0, 0.02
@@ -60,8 +60,8 @@ def load_tower(
 ) -> LoadedTower:
     """As load_dense, for a part of a model that has been through undo_eval. It has no stand-in's options compared.
 
-    The buffers in fixed keep their values. last is the record of the module's last load. Buffers are not compared with
-    the same values twice, since a module may fill one from its weights when it hears of a load.
+    The buffers in fixed keep their values. last is the record of the module's last load, which spares it a
+    second comparison of its buffers with the same values.
     """
     if not reader.table(table).dense:
         raise ValueError(f"table {table!r} is not dense: use a freshet.torch.Embedding or EmbeddingBag")
@@ -105,12 +105,12 @@ def load_tower(
 def announce_load(module: nn.Module) -> None:
     """A module that keeps results of its weights drops them when it hears of load_state_dict."""
     if any(map(listens_for_loads, module.modules())):
-        try:
-            with torch.no_grad():
+        with torch.no_grad(), noting_filled(module):
+            try:
                 module.load_state_dict(module.state_dict())
-        except RuntimeError as error:  # One that renames the keys misses them, but only after all parts have heard.
-            if "key(s) in state_dict" not in str(error):
-                raise
+            except RuntimeError as error:  # One that renames the keys misses them, but only after all parts have heard.
+                if "key(s) in state_dict" not in str(error):
+                    raise
 
 
 def listens_for_loads(module: nn.Module) -> bool:

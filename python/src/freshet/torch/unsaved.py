@@ -8,7 +8,7 @@ mistake. So a ranker's buffer has the trainer's digest, or is given the trainer'
 import contextlib
 import posixpath
 import zlib
-from collections.abc import Callable, Collection, Sequence, Set
+from collections.abc import Callable, Collection, Iterator, Sequence, Set
 
 import torch
 import xxhash
@@ -16,7 +16,7 @@ from torch import nn
 
 from freshet.errors import FreshetError
 from freshet.table import Table
-from freshet.torch.copies import Constant
+from freshet.torch.copies import Constant, same_bits
 from freshet.torch.layout import Layout, room_for_buffers, unwrapped
 from freshet.torch.record import Facts, Record, buffers_in, with_buffers
 from freshet.torch.writes import is_plain
@@ -26,6 +26,8 @@ from freshet.torch.writes import is_plain
 _NEAR = 2.0**-7
 #: A model may be cast to any of them, on either side.
 _FLOATS = torch.float64, torch.float32, torch.float16, torch.bfloat16
+#: The attribute of a module that names those of its buffers which a hook of load_state_dict has changed.
+_FILLED = "_freshet_filled"
 
 
 class UnsavedBuffers:
@@ -74,12 +76,40 @@ def unsaved_in(tower: nn.Module) -> set[torch.Tensor]:
     return {buffer for buffer in _unsaved(tower, ()).values() if buffer is not None}
 
 
+@contextlib.contextmanager
+def noting_filled(module: nn.Module) -> Iterator[None]:
+    """Marks the buffers whose values a hook changes, as when it fills them from the weights at each load.
+
+    Those have been compared once, and never can be again. The mark is an attribute, so copies and pickles have it.
+    """
+    before = {name: each if each is None else each.detach().clone() for name, each in _unfilled(module).items()}
+    yield
+    for path, part in module.named_modules():
+        for name in part._non_persistent_buffers_set:
+            full, now = _name_at(path, name), part._buffers.get(name)
+            if full in before and now is not None and is_plain(now) and not _is_same(before[full], now):
+                vars(part)[_FILLED] = {name, *vars(part).get(_FILLED, ())}
+
+
+def _is_same(before: torch.Tensor | None, now: torch.Tensor) -> bool:
+    return (
+        before is not None
+        and (before.dtype, before.device) == (now.dtype, now.device)
+        and same_bits(before, now.detach())
+    )
+
+
+def _unfilled(tower: nn.Module) -> dict[str, torch.Tensor | None]:
+    filled = {_name_at(path, name) for path, part in tower.named_modules() for name in vars(part).get(_FILLED, ())}
+    return {name: buffer for name, buffer in _unsaved(tower, ()).items() if name not in filled}
+
+
 def buffers_to_load(
     table: str, tower: nn.Module, record: Record, row: Callable[[], bytes], fixed: Set[torch.Tensor]
 ) -> dict[torch.Tensor, torch.Tensor]:
     """Returns the trainer's values for those of a ranker's buffers that differ a little. Raises if one differs more."""
     trained, shared, wanted = buffers_in(record), Layout(tower).shared_path(), {}
-    for name, buffer in _unsaved(tower, ()).items():
+    for name, buffer in _unfilled(tower).items():
         theirs = trained.get(_key(name, shared))
         if theirs is None or buffer is None or buffer in fixed:  # One that is None has yet to be computed.
             continue
@@ -133,14 +163,18 @@ def _bytes_of(tensor: torch.Tensor, kind: torch.dtype) -> bytes:
 
 
 def _unsaved(tower: nn.Module, mirrored: Collection[nn.Module]) -> dict[str, torch.Tensor | None]:
-    """A wrapper that comes after attach, as that of torch.compile, changes no name."""
     return {
-        ".".join([*filter(None, unwrapped(path)), name]): buffer
+        _name_at(path, name): buffer
         for path, part in tower.named_modules()
         if part._non_persistent_buffers_set and part not in mirrored
         for name, buffer in part._buffers.items()
         if name in part._non_persistent_buffers_set and (buffer is None or is_plain(buffer))
     }
+
+
+def _name_at(path: str, name: str) -> str:
+    """A wrapper that comes after attach, as that of torch.compile, changes no name."""
+    return ".".join([*filter(None, unwrapped(path)), name])
 
 
 def _key(name: str, shared: list[str]) -> str:

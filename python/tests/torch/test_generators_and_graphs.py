@@ -1,0 +1,99 @@
+"""What a Ranker's refresh must not start over, and the graphs that it could not reach."""
+
+import copy
+import random
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.fx.experimental.proxy_tensor import make_fx
+
+import freshet.torch
+from freshet.local import Cluster
+
+X = torch.ones(1, 4)
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with Cluster([{"name": "tower", "format": "fp32", "dense": True}]) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def ranker_of(publisher, reader, eventually):
+    freshet.torch.attach(publisher, [], {"tower": nn.Linear(4, 1)}).close()
+    eventually(lambda: freshet.torch.load_dense(reader, "tower", nn.Linear(4, 1)))
+    return lambda model, **options: freshet.torch.Ranker(
+        reader, model.eval(), {"tower": model.tower}, every=3600, **options
+    )
+
+
+class Explorer(nn.Module):
+    """It draws from a generator of each kind."""
+
+    def __init__(self, *, keeps_last=False):
+        super().__init__()
+        self.tower, self.keeps_last = nn.Linear(4, 1), keeps_last
+        self.random = torch.Generator().manual_seed(0)
+        self.others = [random.Random(0), np.random.default_rng(0), np.random.RandomState(0)]
+
+    def draw(self):
+        return [torch.rand(1, generator=self.random).item(), *(each.random() for each in self.others)]
+
+    def forward(self, x):
+        if self.keeps_last:
+            self.last = x.clone()
+        return self.tower(x), self.draw()
+
+
+class Projector(Explorer):
+    """It draws a constant once."""
+
+    constant = None
+
+    def forward(self, x):
+        self.constant = self.constant or self.draw()
+        return self.tower(x), self.constant
+
+
+def draws_of(ranker, calls_per_refresh):
+    draws = []
+    for calls in calls_per_refresh:
+        draws += [ranker(X)[1] for _ in range(calls)]
+        ranker.refresh()
+    return draws
+
+
+@pytest.mark.parametrize(
+    ("keeps_last", "calls", "is_fixed"),
+    [
+        (False, [1, 1, 1], True),
+        (False, [1, 1, 1], False),
+        (False, [0, 1, 0, 2, 1], False),
+        (True, [2, 1, 1], False),
+        pytest.param(
+            True, [1, 1, 1], False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="2100")
+        ),
+    ],
+)
+def test_a_generator_goes_on_after_a_refresh(ranker_of, keeps_last, calls, is_fixed):
+    model, alone = Explorer(keeps_last=keeps_last), Explorer()
+    ranker = ranker_of(model, fixed=[model.random, *model.others] if is_fixed else [])
+    expected = [alone.draw() for _ in range(sum(calls))]
+    assert draws_of(ranker, calls) == expected
+    assert is_fixed or draws_of(copy.deepcopy(ranker), calls) == expected
+
+
+def test_a_constant_that_a_call_draws_is_the_same_after_a_refresh(ranker_of):
+    assert draws_of(ranker_of(Projector()), [1, 3, 0, 1]) == [Projector().draw()] * 5
+
+
+@pytest.mark.parametrize("pre_dispatch", [False, True])
+def test_a_graph_of_a_ranker_is_refused(ranker_of, pre_dispatch):
+    ranker = ranker_of(Explorer())
+    ranker(X)
+    with pytest.raises(RuntimeError, match="export its model"):
+        make_fx(lambda x: ranker(x)[0], pre_dispatch=pre_dispatch)(X)
+    ranker(X)
