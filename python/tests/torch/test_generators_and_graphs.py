@@ -2,6 +2,7 @@
 
 import copy
 import random
+from collections import OrderedDict
 
 import numpy as np
 import pytest
@@ -90,10 +91,17 @@ def test_a_constant_that_a_call_draws_is_the_same_after_a_refresh(ranker_of):
     assert draws_of(ranker_of(Projector()), [1, 3, 0, 1]) == [Projector().draw()] * 5
 
 
-@pytest.mark.parametrize("pre_dispatch", [False, True])
-def test_a_graph_of_a_ranker_is_refused(ranker_of, pre_dispatch):
-    ranker = ranker_of(Explorer())
+TRACERS = {
+    "make_fx": lambda model: make_fx(model)(X),
+    "pre_dispatch": lambda model: make_fx(model, pre_dispatch=True)(X),
+    "symbolic_trace": torch.fx.symbolic_trace,
+}
+
+
+@pytest.mark.parametrize("tracer", TRACERS)
+def test_a_graph_of_a_ranker_is_refused(ranker_of, tracer):
+    ranker = ranker_of(nn.Sequential(OrderedDict(tower=nn.Linear(4, 1))))
     ranker(X)
     with pytest.raises(RuntimeError, match="export its model"):
-        make_fx(lambda x: ranker(x)[0], pre_dispatch=pre_dispatch)(X)
+        TRACERS[tracer](nn.Sequential(ranker))
     ranker(X)

@@ -23,6 +23,7 @@ from typing import Any, Self, cast
 
 import torch
 from torch import nn
+from torch.utils._pytree import tree_leaves
 
 from freshet.errors import FreshetError
 from freshet.reader import Reader
@@ -400,7 +401,7 @@ class Ranker(ConnectedModule):
 
     @untraced
     def _current(self, args: Any, kwargs: Any) -> tuple[ModelCopy, calls.Scope, Trace | None]:
-        if _is_making_a_graph():
+        if _is_making_a_graph(args, kwargs):
             raise RuntimeError(
                 "an export or a trace of a freshet.torch.Ranker would keep today's dense layers for good: "
                 "export its model, and put the loaded program's module in a Ranker"
@@ -504,13 +505,15 @@ class _Refresher:
         attempt.result()
 
 
-def _is_making_a_graph() -> bool:
+def _is_making_a_graph(args: Any, kwargs: Any) -> bool:
     """Whether this thread is. get_proxy_mode would also see another thread's export."""
+    is_patched = nn.Module.__call__ is not nn.Module._wrapped_call_impl  # symbolic_trace does that, for all threads.
     return bool(
         torch.jit.is_tracing()  # type: ignore[attr-defined, no-untyped-call]
         or torch._guards.active_fake_mode()
         or torch._C._get_dispatch_mode(_MAKE_FX)
         or torch._C._dispatch_tls_is_dispatch_key_included(_PRE_DISPATCH)
+        or (is_patched and any(isinstance(each, torch.fx.Proxy) for each in tree_leaves((args, kwargs))))
     )
 
 
