@@ -570,9 +570,6 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1309: [A reader with little time kept using a stalled host](1309-reader-keeps-a-stalled-host.md)
 - 1310: [A publish took 11 s in a rolling restart](1310-slow-publish-in-a-rolling-restart.md) (not reproduced)
 - 1311: [Cancelling a large lookup took up to a second](1311-cancel-takes-a-second.md) (fixed in part)
-- 2100: [A generator in a `Ranker`'s model starts over at each refresh](2100-generator-starts-over.md) (open)
-- 2101: [A graph of a `Ranker` keeps its old towers](2101-graph-keeps-old-towers.md) (open)
-- 2103: [A restore into a new cluster brings back a retired first release, empty](2103-retired-release-returns-empty.md) (open)
 - 1321: [A Helm upgrade stopped every plain host](1321-helm-upgrade-stops-hosts.md)
 - 1324: [`freshet plan` wrote another cluster than it sized, in too little memory](1324-the-plan-is-not-the-cluster.md)
 - 1325: [Kubernetes 1.31, a permanent alert, ZFS's cache, and steal time](1325-four-assumptions-about-the-outside.md)
