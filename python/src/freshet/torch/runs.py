@@ -151,7 +151,8 @@ class ModuleLineage:
         return digest_of_all([self._first_id, *digests.values()])
 
     def digest_of_first(self, rows: int) -> int:
-        first = (each[:rows] if each.dim() else each for each in self._tensors())
+        """It makes no node of autograd, by which an overwritten weight would pass for a trained one."""
+        first = (each.detach()[:rows] if each.dim() else each for each in self._tensors())
         return digest_of_all([self._first_id, *map(digest_of, first)])
 
     def digest_without_buffers(self) -> int:
