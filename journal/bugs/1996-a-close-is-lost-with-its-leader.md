@@ -13,5 +13,5 @@ Sending it to every node is simpler, but a follower would keep that word after t
 
 **Cost.** Closing a mirror of a table with a `ttl` takes up to 0.3 s longer. A close that finds no leader for 10 s is still lost, and the mirror then counts as dead.
 
-**Tests.** `TestAMirrorWhoseCloseWasAnsweredIsNotMissedAfterARestart` kills every origin node right after the answer. `test_a_last_report_is_repeated_until_a_leader_accepts_it` loses the first two reports. Both failed without the fix.
+**Tests.** `TestAMirrorWhoseCloseWasAnsweredIsNotMissedAfterARestart` kills every origin node right after the answer. `test_a_last_report_is_repeated_until_a_leader_accepts_it` loses the first two reports. Without the fix the second failed. The first takes 7 s, and in two runs was still waiting when it was stopped, after 50 and 230 s.
 They replace the expected failure `TestAMirrorThatClosedJustBeforeAnElectionIsNotMissing`, which only modelled a report that was lost.
