@@ -200,7 +200,7 @@ func TestOnlyAnOriginNodeSpeaksRaftAndOnlyAsItself(t *testing.T) {
 			query := url.Values{"cluster": {c.fingerprint()}, "from": {identity}, "to": {"origin-1"}, "group": {"0"}}
 			for _, path := range []string{"/raft/messages", "/raft/snapshot"} {
 				connection := c.secure(c.Origins[0], folder, nil)
-				fmt.Fprintf(connection, "GET %s?%s HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: freshet-raft/10\r\nFreshet-Cluster-Id: %s\r\n\r\n",
+				fmt.Fprintf(connection, "GET %s?%s HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: freshet-raft/11\r\nFreshet-Cluster-Id: %s\r\n\r\n",
 					path, query.Encode(), c.id())
 				response, err := http.ReadResponse(bufio.NewReader(connection), nil)
 				c.must(err)

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -80,4 +81,32 @@ func TestAMirrorWhoseCloseWasAnsweredIsNotMissedAfterARestart(t *testing.T) {
 		c.must(origin.Start())
 	}
 	c.awaitStatus(`users: the clock of its ttl is stopped .* 1 of its mirrors .*"victim"`)
+}
+
+func TestALoneMirrorIsMissedBesideAPlainPublisherAndGivingItUpKeepsHeldRows(t *testing.T) {
+	c := start(t, withUserLimits("ttl: 2s"))
+	publisher := c.publisher("plain")
+	c.publishNorm(publisher, 0, 300, 1)
+	defer c.inBackground(func() error {
+		_, err := publisher.Publish(c.ctx, usersOfNorm(0, 1, 1))
+		return err
+	})()
+	c.awaitExpiry(func(e *freshetv1.ExpiryStatus) bool { return e.GetHeldRows() >= 299 })
+	for _, origin := range c.Origins {
+		request := &freshetv1.ReportMirrorRequest{Writer: "victim", Epoch: 1, Tables: []string{"users"}}
+		_, err := freshetv1.NewWriterServiceClient(c.dial(origin.Address)).ReportMirror(c.ctx, request)
+		c.must(err)
+	}
+	c.awaitStatus(`(?s)users: the clock of its ttl is stopped [^\n]*"victim".*users: \d+ rows have outlived the ttl at once`)
+
+	if output := c.mustCommand("expire", "users", "--accept-data-loss"); !strings.Contains(output, "no longer waits") || !strings.Contains(output, "still held") {
+		t.Fatalf("the first run says: %s", output)
+	}
+	trained := c.status().Tables[0].Expiry.GetTrained().GetSeconds()
+	c.awaitExpiry(func(e *freshetv1.ExpiryStatus) bool {
+		return e.GetTrained().GetSeconds() > trained+1 && e.GetHeldRows() >= 299
+	})
+	if output := c.mustCommand("expire", "users", "--accept-data-loss"); !strings.Contains(output, "will be deleted") {
+		t.Fatalf("the second run says: %s", output)
+	}
 }

@@ -26,6 +26,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Several models](several-models.md)
 - [Guards](guards.md)
 - [Expiry](expiry.md)
+- [Who a `ttl` waits for](who-a-ttl-waits-for.md)
 - [Logs that never block](logs-that-never-block.md)
 - [Trainers other than PyTorch](trainers-other-than-pytorch.md)
 - [A starting configuration](a-starting-configuration.md)

@@ -54,7 +54,7 @@ A mirror is *missing* if it is silent while one that ran beside it goes on. Ever
 
 **What it costs.** A worker that is killed on purpose while the others go on sends just what a dead one does. So its table's ids expire only after `freshet expire`, which an alert asks for, or once the others have restarted, or while the origin is full. The same holds if a mirror's last report is lost, and if a worker is replaced under a new name. The Raft protocol is now 10.
 
-**What stays open.** A dead mirror's rows still expire in a full origin, which [must get out by its `ttl`](1288-full-origin-stops-the-ttl.md). They do so too once all that ran beside it have restarted, since that is how a job shrinks. A trainer that hangs goes on reporting. The clock runs for up to 15 seconds after a death, and while group 0 has no leader.
+**What stays open.** A dead mirror's rows still expire in a full origin, which [must get out by its `ttl`](1288-full-origin-stops-the-ttl.md). They do so too once all that ran beside it have restarted, since that is how a job shrinks. [A later rule](../who-a-ttl-waits-for.md) narrows that to restarts within 45 seconds. A trainer that hangs goes on reporting. The clock runs for up to 15 seconds after a death, and while group 0 has no leader.
 
 **Tests.** `test_only_the_rows_of_a_mirror_that_died_beside_another_are_kept` also has a closed mirror and a renamed job. It was seen to fail with a clock that does not stop. `TestADeadMirrorIsMissedAfterARestartAndAFullOriginDoesNotWaitForIt` was seen to fail with a full origin that waits.
 By hand, one of two trainer processes got SIGKILL under a `ttl` of 8 s. Hosts had all its 500 rows 16 s later, after each origin node had been killed, after a cold start, and 14 s after its return. By then the idle ids had expired.

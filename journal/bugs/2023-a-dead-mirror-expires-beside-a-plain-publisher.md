@@ -11,3 +11,5 @@
 **Cost.** If plain publishers take a table over from a mirror that was not closed, its ids expire only after `freshet expire`, which status asks for.
 
 **Test.** `TestMirrorsThatAreAllSilentAreMissingOnceAPlainPublisherGoesOn` failed without the rule.
+
+**A peer's next mirror.** The finder also saw a dead mirror forgotten when its only peer closed its mirror and attached another on the same publisher. A closed mirror left the roster, so the next one looked like a new job. [Closed mirrors now stay listed](../who-a-ttl-waits-for.md). `TestAPeersNextMirrorIsNotANewJob` was seen to fail without that.

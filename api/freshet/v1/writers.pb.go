@@ -85,7 +85,7 @@ type ReportMirrorRequest struct {
 	Behind *durationpb.Duration `protobuf:"bytes,3,opt,name=behind,proto3" json:"behind,omitempty"`
 	// The mirror has been closed with everything published, and will report no more.
 	Closed bool `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
-	// The full names of the tables that it trains. If its reports stop while those of another such mirror go on, the clocks of
+	// The full names of the tables that it trains. If its reports stop while others go on with those tables, the clocks of
 	// their ttls stop. So a mirror that ends on purpose sends a last report with none, and repeats it while that fails with
 	// UNAVAILABLE. Of ranks that stop together, one lists them.
 	Tables        []string `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`

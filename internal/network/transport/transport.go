@@ -30,7 +30,7 @@ import (
 
 const (
 	// Protocol rises with every change to messages or log entries that an older node would misread or skip.
-	Protocol     = "freshet-raft/10"
+	Protocol     = "freshet-raft/11"
 	messagesPath = "/raft/messages"
 	snapshotPath = "/raft/snapshot"
 	// clusterIDHeader is in both the request and its answer, and each end checks the other's.

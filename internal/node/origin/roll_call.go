@@ -26,19 +26,17 @@ func (e *expirer) callRolls(ctx context.Context, term uint64) {
 	for clock.Sleep(ctx, rollCallEvery) && (*o.terms.Load())[0] == term {
 		missing, changes := map[row.Table][]string{}, [][]byte{}
 		clocks := o.ledgers[0].ExpiryClocks()
-		reports, trainedAt := e.reportsByTable(clocks), map[row.Table]time.Duration{}
+		trainedAt := map[row.Table]time.Duration{}
 		for _, table := range *e.agreed.Load() {
 			trainedAt[table.id] = table.trainedAt
 		}
+		reports := e.reportsByTable(clocks)
 		for table, logged := range clocks {
 			if calls[table] == nil {
 				calls[table] = expiry.NewRollCall(clock.Now())
 			}
-			if at := trainedAt[table]; at != 0 {
-				calls[table].NoteTraining(at)
-			}
 			var next expiry.Roster
-			if missing[table], next = calls[table].Take(clock.Now(), logged, reports[table]); next.Revision != logged.Roster.Revision {
+			if missing[table], next = calls[table].Take(clock.Now(), trainedAt[table], logged, reports[table]); next.Revision != logged.Roster.Revision {
 				changes = append(changes, ledger.RosterEntry(table, next))
 			}
 		}
@@ -74,10 +72,12 @@ func (e *expirer) reportsByTable(clocks map[row.Table]expiry.Clock) map[row.Tabl
 	return reports
 }
 
-// isOnARoster goes by the entries of group 0 that this node has applied.
+// isOnARoster goes by the entries of group 0 that this node has applied. A closed mirror does not count.
 func (o *origin) isOnARoster(writer string, epoch uint64) bool {
 	for _, logged := range o.ledgers[0].ExpiryClocks() {
-		if slices.ContainsFunc(logged.Roster.Mirrors, func(m expiry.Mirror) bool { return m.Writer == writer && m.Epoch == epoch }) {
+		if slices.ContainsFunc(logged.Roster.Mirrors, func(m expiry.Mirror) bool {
+			return m.Writer == writer && m.Epoch == epoch && m.State != expiry.Closed
+		}) {
 			return true
 		}
 	}

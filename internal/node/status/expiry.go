@@ -36,7 +36,7 @@ func (m *merger) expiryStatus(views []*report.Table) *freshetv1.ExpiryStatus {
 	status.Trained = durationpb.New(time.Duration(trained) * time.Second)
 	name := views[0].Name
 	if len(missing) > 0 {
-		m.warn(expiryHeld, name, "the clock of its ttl is stopped unless the origin is full, since %d of its mirrors went silent beside others, such as %q. "+
+		m.warn(expiryHeld, name, "the clock of its ttl is stopped unless the origin is full, since %d of its mirrors went silent while others publish, such as %q. "+
 			"Restart them, or run `freshet expire %s --accept-data-loss` if they will not return", len(missing), missing[0], name)
 	}
 	if status.HeldRows > 0 {

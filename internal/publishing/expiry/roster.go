@@ -6,15 +6,20 @@ import (
 	"time"
 )
 
-// longestSilence is several of a mirror's reports.
-const longestSilence = 15 * time.Second
+const (
+	// longestSilence is several of a mirror's reports.
+	longestSilence = 15 * time.Second
+	// longestStop is for how long some of a job's mirrors may train on while it is being stopped. Kubernetes gives them 30 s.
+	longestStop = 45 * time.Second
+	// mostClosed bounds the closed mirrors that a roster remembers.
+	mostClosed = 64
+)
 
 // Roster has the mirrors that train a table. Only group 0's Clock has any.
 //
-// A dead mirror's rows look like idle ids, so the table's clocks stop while a mirror is missing: it is silent, and one that ran
-// beside it goes on. Once only later ones do, the job has been restarted without it, as by a reshard, and it is forgotten.
-// If all are silent and a plain publisher goes on, all are missing.
-// journal/bugs/1250-expired-rows-and-restarts.md has the reasons.
+// A dead mirror's rows look like idle ids, so the table's clocks stop while a mirror is missing: it is silent, and the table goes on without it.
+// A silent mirror is forgotten only if it stopped together with its job, and a new job has begun, as after a reshard.
+// journal/who-a-ttl-waits-for.md has the reasons.
 type Roster struct {
 	Revision uint64
 	// Mirrors are in order of Writer. The slice is only ever replaced.
@@ -27,7 +32,20 @@ type Mirror struct {
 	Epoch  uint64
 	// Joined is the revision that listed it. It is known to have outlived every joining up to the revision Saw.
 	Joined, Saw uint64
+	State       MirrorState `json:",omitempty"`
 }
+
+// MirrorState is what the log knows of a mirror's end. Any mirror that reports again is Open.
+type MirrorState string
+
+const (
+	// Open is a mirror that runs, or may have stopped together with its job.
+	Open MirrorState = ""
+	// Closed has ended on purpose. It stays listed so that its publisher's next mirror is not taken for a new job.
+	Closed MirrorState = "closed"
+	// LeftBehind is silent, and one that ran beside it has trained on. It stays missing, whatever becomes of that one.
+	LeftBehind MirrorState = "left behind"
+)
 
 // Report is the last that a leader of group 0 has heard from a writer's mirror.
 type Report struct {
@@ -55,67 +73,98 @@ func (r Roster) Without(writers []string) Roster {
 type RollCall struct {
 	// The leader has been listening since began. No mirror has joined after lastJoining.
 	began, lastJoining time.Duration
-	trainedAt          time.Duration
 }
 
 // NewRollCall must be called after the leader's term has begun.
 func NewRollCall(now time.Duration) *RollCall { return &RollCall{began: now, lastJoining: now} }
 
-// NoteTraining takes the time of the table's latest publish, by any writer.
-func (c *RollCall) NoteTraining(at time.Duration) { c.trainedAt = at }
-
 // Take returns the writers that are missing, and the roster that the log should have. That is a new revision if it differs.
-func (c *RollCall) Take(now time.Duration, clock Clock, reports map[string]Report) (missing []string, next Roster) {
-	logged, patience := clock.Roster, min(longestPause(clock.TTL), longestSilence)
+// trainedAt is when anyone last trained the table, or zero. It must have been read before the reports.
+func (c *RollCall) Take(now, trainedAt time.Duration, clock Clock, reports map[string]Report) (missing []string, next Roster) {
+	logged := clock.Roster
+	patience, stopping := min(longestPause(clock.TTL), longestSilence), min(longestPause(clock.TTL), longestStop)
 	isRunning := func(m Mirror) bool {
 		report := reports[m.Writer]
 		return report.Trains && report.Epoch == m.Epoch && now-report.At <= patience
 	}
 	// Nobody is forgotten until every mirror has had the time to find a new leader.
 	hasListened := now-c.began > patience
-	var newest, oldestRunning uint64
-	listed, lastHeard := map[string]uint64{}, c.began
+	var newest uint64
+	var running []Mirror
+	listed := map[string]uint64{}
 	for _, m := range logged.Mirrors {
 		listed[m.Writer], newest = m.Epoch, max(newest, m.Joined)
-		lastHeard = max(lastHeard, reports[m.Writer].At)
 		if isRunning(m) {
-			oldestRunning = min(cmp.Or(oldestRunning, m.Joined), m.Joined)
+			running = append(running, m)
 		}
 	}
 
-	var mirrors, outlived []Mirror
+	revision := logged.Revision + 1
+	var joining, mirrors, succeeded []Mirror
+	for writer, report := range reports {
+		m := Mirror{Writer: writer, Epoch: report.Epoch, Joined: revision, Saw: revision}
+		if epoch, isListed := listed[writer]; isRunning(m) && (!isListed || m.Epoch > epoch) {
+			joining = append(joining, m)
+		}
+	}
 	for _, m := range logged.Mirrors {
 		report, wasHeard := reports[m.Writer]
+		// A report from an earlier term may have been overtaken at another leader.
+		isCurrent := wasHeard && report.Epoch == m.Epoch && report.At >= c.began
+		silentSince := c.began
+		if isCurrent {
+			silentSince = report.At
+		}
+		isPeer := func(other Mirror) bool { return other.Joined <= m.Saw }
+		trainsOn := func(other Mirror) bool {
+			return isPeer(other) && min(reports[other.Writer].At, trainedAt) > silentSince+stopping
+		}
 		switch {
-		case wasHeard && (report.Epoch > m.Epoch || report.Epoch == m.Epoch && !report.Trains):
-			continue // it has been replaced, or closed
+		case wasHeard && report.Epoch > m.Epoch:
+			continue // it has been restarted
 		case isRunning(m):
+			m.State = Open
 			if report.At > c.lastJoining {
 				m.Saw = max(m.Saw, newest)
 			}
-		case oldestRunning == 0 && c.trainedAt <= lastHeard+patience: // All are silent, and the clock stands by itself.
-		case oldestRunning <= m.Saw:
+		case m.State == Closed || isCurrent && !report.Trains:
+			m.State = Closed
+		case m.State == LeftBehind || slices.ContainsFunc(running, trainsOn):
+			m.State, missing = LeftBehind, append(missing, m.Writer)
+		case slices.ContainsFunc(running, isPeer):
 			missing = append(missing, m.Writer)
-		case hasListened:
-			outlived = append(outlived, m)
+		case len(running)+len(joining) == 0: // The whole job is silent, which matters only if the clock would run.
+			if trainedAt > silentSince+patience {
+				missing = append(missing, m.Writer)
+			}
+		case hasListened && len(running) > 0:
+			succeeded = append(succeeded, m)
 			continue
 		}
 		mirrors = append(mirrors, m)
 	}
 	if len(missing) > 0 { // One of those may have run beside them, and be only paused or cut off.
-		mirrors = append(mirrors, outlived...)
+		mirrors = append(mirrors, succeeded...)
 	}
-
-	revision := logged.Revision + 1
-	for writer, report := range reports {
-		m := Mirror{Writer: writer, Epoch: report.Epoch, Joined: revision, Saw: revision}
-		if epoch, isListed := listed[writer]; isRunning(m) && (!isListed || m.Epoch > epoch) {
-			mirrors, c.lastJoining = append(mirrors, m), now
-		}
+	if len(joining) > 0 {
+		c.lastJoining = now
 	}
+	mirrors = withoutLongClosed(append(mirrors, joining...))
 	slices.SortFunc(mirrors, func(a, b Mirror) int { return cmp.Compare(a.Writer, b.Writer) })
 	if slices.Equal(mirrors, logged.Mirrors) {
 		return missing, logged
 	}
 	return missing, Roster{revision, mirrors}
+}
+
+// withoutLongClosed drops the oldest closed mirrors beyond mostClosed.
+func withoutLongClosed(mirrors []Mirror) []Mirror {
+	slices.SortStableFunc(mirrors, func(a, b Mirror) int { return cmp.Compare(b.Saw, a.Saw) })
+	closed := 0
+	return slices.DeleteFunc(mirrors, func(m Mirror) bool {
+		if m.State == Closed {
+			closed++
+		}
+		return m.State == Closed && closed > mostClosed
+	})
 }

@@ -1,6 +1,7 @@
 package expiry
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -18,6 +19,9 @@ type job struct {
 	// running has the epoch of each mirror that reports.
 	running map[string]uint64
 	missing []string
+	// The table is trained while a mirror runs, unless they all hang, and while there is a plain publisher.
+	hangs, hasPlainPublisher bool
+	trainedAt                time.Duration
 }
 
 func newJob(t *testing.T, writers ...string) *job {
@@ -38,21 +42,31 @@ func (j *job) run(duration time.Duration) {
 		for writer, epoch := range j.running {
 			j.reports[writer] = Report{Epoch: epoch, At: j.now, Trains: true}
 		}
+		if len(j.running) > 0 && !j.hangs || j.hasPlainPublisher {
+			j.trainedAt = j.now
+		}
 		var next Roster
-		j.missing, next = j.call.Take(j.now, j.clock, j.reports)
+		j.missing, next = j.call.Take(j.now, j.trainedAt, j.clock, j.reports)
 		j.clock = j.clock.Enrol(next)
 	}
 }
 
-// expect lets the job run, and checks who is missing, and that the roster has come to rest with so many mirrors.
+// expect lets the job run, and checks who is missing, and that the roster has come to rest with so many mirrors that are not closed.
 func (j *job) expect(listed int, missing ...string) {
 	j.Helper()
 	j.run(time.Minute)
 	revision := j.clock.Roster.Revision
 	j.run(time.Minute)
-	if roster := j.clock.Roster; !slices.Equal(j.missing, missing) || len(roster.Mirrors) != listed || roster.Revision != revision {
+	roster := j.clock.Roster
+	unclosed := slices.DeleteFunc(slices.Clone(roster.Mirrors), func(m Mirror) bool { return m.State == Closed })
+	if !slices.Equal(j.missing, missing) || len(unclosed) != listed || roster.Revision != revision {
 		j.Fatalf("%q are missing, want %q of %d. After revision %d the roster is %+v", j.missing, missing, listed, revision, roster)
 	}
+}
+
+func (j *job) close(writer string) {
+	j.reports[writer] = Report{Epoch: j.running[writer], At: j.now}
+	delete(j.running, writer)
 }
 
 func TestADeadMirrorIsMissingUntilItReturns(t *testing.T) {
@@ -96,9 +110,9 @@ func TestAMirrorThatDiesWhileAllAreCutOffIsMissingAfterwards(t *testing.T) {
 func TestMirrorsThatAreAllSilentAreMissingOnceAPlainPublisherGoesOn(t *testing.T) {
 	j := newJob(t, "dead")
 	clear(j.running)
-	j.call.NoteTraining(j.now + 2*time.Second) // its own last rows
+	j.trainedAt = j.now + 2*time.Second // its own last rows
 	j.expect(1)
-	j.call.NoteTraining(j.now)
+	j.trainedAt = j.now
 	j.expect(1, "dead")
 	j.running["renamed"] = 1
 	j.expect(1)
@@ -159,16 +173,24 @@ func TestAPauseOfItsLastPeerDoesNotMakeADeadMirrorForgotten(t *testing.T) {
 	delete(j.running, "peer")
 	j.run(time.Minute)
 	j.running["peer"] = 2
-	j.expect(2)
+	j.expect(3, "dead")
 }
 
 func TestADeadMirrorIsStillMissingAfterItsPeerRestarts(t *testing.T) {
+	j := newJob(t, "dead", "peer")
+	delete(j.running, "dead")
+	j.expect(2, "dead")
+	j.running["peer"] = 2
+	j.expect(2, "dead")
+}
+
+func TestADeadMirrorIsStillMissingIfItsPeerRestartsAtOnce(t *testing.T) {
 	if knownbug.StillFails(t, `\[\] are missing, want \["dead"\]`) {
 		return
 	}
 	j := newJob(t, "dead", "peer")
 	delete(j.running, "dead")
-	j.expect(2, "dead")
+	j.run(20 * time.Second)
 	j.running["peer"] = 2
 	j.expect(2, "dead")
 }
@@ -180,4 +202,100 @@ func TestANewcomerThatJoinsUnderANewLeaderMakesNobodyForgotten(t *testing.T) {
 	j.run(5 * time.Second)
 	j.running["a"] = 1
 	j.expect(3, "dead")
+}
+
+func TestASilentJobIsMissingOnlyOnceTheTableIsTrainedWithoutIt(t *testing.T) {
+	for _, next := range []map[string]uint64{{"a": 2}, {"x": 1}} {
+		j := newJob(t, "a", "b")
+		clear(j.running)
+		j.expect(2)
+		j.hasPlainPublisher = true
+		j.expect(2, "a", "b")
+		j.changeLeader()
+		j.expect(2, "a", "b")
+		j.running = next
+		j.expect(1)
+	}
+}
+
+func TestAJobThatIsStoppedForTheNightIsNeverMissing(t *testing.T) {
+	for _, next := range []map[string]uint64{{"a": 2}, {"x": 1}} {
+		j := newJob(t, "a")
+		clear(j.running)
+		j.expect(1)
+		j.running = next
+		for range 60 {
+			if j.run(time.Second); len(j.missing) > 0 {
+				t.Fatalf("%q are missing", j.missing)
+			}
+		}
+		j.expect(1)
+	}
+}
+
+func TestAJobThatStopsSlowlyOrHangsFirstMayRestartSmaller(t *testing.T) {
+	for lasts, hangs := range map[time.Duration]bool{35 * time.Second: false, time.Hour: true} {
+		j := newJob(t, "a", "b")
+		delete(j.running, "b")
+		j.hangs = hangs
+		j.run(lasts)
+		clear(j.running)
+		j.run(time.Minute)
+		j.running["a"], j.hangs = 2, false
+		j.expect(1)
+	}
+}
+
+func TestAMirrorThatWasLeftBehindAndReturnedMayStopWithItsJob(t *testing.T) {
+	j := newJob(t, "a", "b")
+	delete(j.running, "b")
+	j.expect(2, "b")
+	j.running["b"] = 1
+	j.expect(2)
+	j.running = map[string]uint64{"x": 1}
+	j.expect(1)
+}
+
+func TestAPeersNextMirrorIsNotANewJob(t *testing.T) {
+	j := newJob(t, "dead", "peer")
+	j.close("peer")
+	j.expect(1)
+	delete(j.running, "dead")
+	j.changeLeader()
+	for range 3 {
+		j.running["peer"] = 1
+		j.run(20 * time.Second)
+		j.close("peer")
+		j.run(5 * time.Second)
+	}
+	j.running["peer"] = 1
+	j.expect(2, "dead")
+}
+
+func TestARosterRemembersOnlyTheLastClosedMirrors(t *testing.T) {
+	j := newJob(t, "a")
+	for i := range 2 * mostClosed {
+		j.running[fmt.Sprint(i)] = 1
+		j.run(3 * time.Second)
+		j.close(fmt.Sprint(i))
+	}
+	j.expect(1)
+	mirrors := j.clock.Roster.Mirrors
+	if len(mirrors) != 1+mostClosed || slices.ContainsFunc(mirrors, func(m Mirror) bool { return m.Writer == "0" }) {
+		t.Errorf("the roster is %+v", mirrors)
+	}
+}
+
+func TestACloseThatALeaderHeardInAnEarlierTermDoesNotEndALaterMirror(t *testing.T) {
+	j := newJob(t, "a", "b")
+	j.close("b")
+	j.expect(1)
+	earlier := j.reports
+	j.changeLeader()
+	j.running["b"] = 1
+	j.expect(2)
+	delete(j.running, "b")
+	j.changeLeader()
+	j.reports = earlier
+	j.expect(2, "b")
 }
