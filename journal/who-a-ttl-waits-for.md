@@ -20,6 +20,8 @@ A silent mirror is missing while the table goes on without it, whoever publishes
 | Drop a closed mirror once all others have reported since | One of them may die just afterwards, between the closed one's epochs. |
 | **The two logged states** | Built. The others were only argued. |
 
+On real processes, under a `ttl` of 20 s and in one run each, a dead mirror kept all 10 of its rows when its peer restarted 8 s later, where `102c2244` lost them all. Beside a peer that attached for each epoch of 2 s, both versions kept them, so only the unit test shows that fix. When the whole job was killed and restarted smaller, they expired in both.
+
 ## What it costs
 
 - A worker that is killed on purpose while its peers train on already stopped the clock, with an alert. Their next restart no longer ends that, so it takes `freshet expire`.
