@@ -339,6 +339,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against the set-aside folders](tries-against-the-set-aside-folders.md)
 - [Tries against the roster of mirrors](tries-against-the-roster-of-mirrors.md)
 - [Tries against restarts and readers](tries-against-restarts-and-readers.md)
+- [Tries against status, the alerts and the runbook](tries-against-status-and-the-runbook.md)
 - [Tries against undoing deletes, moving groups and upgrading](tries-against-undoing-and-upgrading.md)
 - [Tries against the core, with full nodes and full links](tries-against-the-core-with-full-nodes.md)
 
