@@ -32,12 +32,20 @@ func relayEvidence(reports []*report.ReportResponse) map[string]placement.Report
 				current.Ready = append(current.Ready, partition.ID(said.Partitions[i]))
 			}
 		}
-		for _, p := range said.Stopped {
+		for _, p := range stoppedInAnyModel(said) {
 			current.Stopped = append(current.Stopped, partition.ID(p))
 		}
 		evidence[name] = current
 	}
 	return evidence
+}
+
+func stoppedInAnyModel(said *report.Relay) []uint32 {
+	stopped := slices.Clone(said.Stopped)
+	for _, copies := range said.Models {
+		stopped = append(stopped, copies.GetStopped()...)
+	}
+	return stopped
 }
 
 func readyInOtherModels(said *report.Relay, p uint32) bool {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/status/report"
@@ -51,6 +53,34 @@ func TestARegionThatIsFullDoesNotHoldBackTheDeletesThatWouldFreeIt(t *testing.T)
 		test.want.Name = "europe"
 		if got, _ := pacingRegions(now, cluster, []*report.ReportResponse{origin}); !slices.Equal(got, []pacing.Region{test.want}) {
 			t.Errorf("%s: got %+v, want %+v", name, got, test.want)
+		}
+	}
+}
+
+// A model that gains no rows serves on in a full relay. Its loads must still go by what the link carries: 9 Mbit/s of a budget of 10.
+func TestAModelThatHasFilledTheRelaysLeavesTheOthersPaced(t *testing.T) {
+	const ads = partition.Model("ads")
+	for full, serving := range map[partition.Model]partition.Model{ads: partition.BaseModel, partition.BaseModel: ads} {
+		s := newScene(2)
+		state := s.state()
+		for _, p := range partition.All(2) {
+			state.Copies = append(state.Copies, replica.CopyStatus{ID: ads.Copy(p), Age: s.age, Rows: 1000})
+		}
+		for i, held := range state.Copies {
+			state.Copies[i].Stopped = held.ID.Model == full
+		}
+		for _, name := range s.relays {
+			said := newTestRelay(name).observe(time.Hour, state)
+			said.Sender = &report.Sender{Name: name}
+			s.origins[0].Relays = append(s.origins[0].Relays, said)
+		}
+		for model, want := range map[partition.Model]float64{serving: 9e6, full: 10e6} {
+			if regions, _ := pacingRegions(time.Hour, testConfig(t), reportsOf(model, s.origins)); 8*regions[0].BytesPerSecond != want {
+				t.Errorf("when %s is full, %s is paced by %+v, want %v bits a second", full, model, regions[0], want)
+			}
+		}
+		if got := relayEvidence(s.origins)["r1"].Stopped; !slices.Equal(got, partition.All(2)) {
+			t.Errorf("when %s is full, a change of relays takes %v to have stopped", full, got)
 		}
 	}
 }

@@ -75,7 +75,7 @@ func reportsOf(model partition.Model, reports []*report.ReportResponse) []*repor
 		for _, relay := range slices.Concat(narrowed[i].Relays, narrowed[i].SilentRelays) {
 			own := relay.Models[model.String()]
 			relay.Partitions, relay.Ages, relay.Rows = own.GetPartitions(), own.GetAges(), own.GetRows()
-			relay.Served, relay.ServedAges, relay.Ready = own.GetServed(), own.GetServedAges(), own.GetReady()
+			relay.Served, relay.ServedAges, relay.Ready, relay.Stopped = own.GetServed(), own.GetServedAges(), own.GetReady(), own.GetStopped()
 			narrowSender(model, relay.Sender)
 		}
 	}

@@ -84,11 +84,6 @@ func (r *Relay) observe(now time.Duration, state replica.Status) *report.Relay {
 	r.noteServing(now, r.longestBound())
 
 	said := &report.Relay{Audits: audits, Hosts: r.hosts.count(now, r.node.Self.Name), Keeping: r.hosts.keeping()}
-	for _, held := range state.Copies {
-		if held.Stopped {
-			said.Stopped = append(said.Stopped, uint32(held.ID.Partition))
-		}
-	}
 	said.Eras = r.hosts.lowerEras(now, erasOf(state.Copies), groupsOf(state.Copies))
 	unserved := r.describeCopies(now, partition.BaseModel, state.Copies, said)
 	said.Census = r.census(now, said.Partitions)
@@ -109,6 +104,9 @@ func (r *Relay) describeCopies(now time.Duration, model partition.Model, all []r
 		said.Ages = append(said.Ages, inAgeUnits(held.Age))
 		said.Rows = append(said.Rows, uint64(held.Rows))
 		said.Ready = append(said.Ready, held.NotReady == nil)
+		if held.Stopped {
+			said.Stopped = append(said.Stopped, uint32(held.ID.Partition))
+		}
 		age, isServed := served[held.ID.Partition]
 		said.Served, said.ServedAges = append(said.Served, isServed), append(said.ServedAges, age)
 		if !isServed {

@@ -2206,7 +2206,7 @@ type Relay struct {
 	ServedAges []uint32 `protobuf:"varint,15,rep,packed,name=served_ages,json=servedAges,proto3" json:"served_ages,omitempty"`
 	// Whether the relay's own copy is restored and fresh.
 	Ready []bool `protobuf:"varint,75,rep,packed,name=ready,proto3" json:"ready,omitempty"`
-	// Those six are the base model's. This has them for each other model.
+	// Those six, and stopped, are the base model's. This has them for each other model.
 	Models map[string]*Relay `protobuf:"bytes,120,rep,name=models,proto3" json:"models,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// As for a Host, over its own copies and those of its hosts.
 	Eras []uint32 `protobuf:"varint,78,rep,packed,name=eras,proto3" json:"eras,omitempty"`
