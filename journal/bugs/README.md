@@ -778,6 +778,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 2027: [A dead mirror stopped no clock while trainers could not reach the leader of group 0](2027-a-detour-hides-a-dead-mirror.md)
 - 2000, 2001: [A full region held back the expiry or rollback that would have freed it](2000-a-full-region-holds-back-its-own-deletes.md)
 - 2040: [A restarted origin node changed a file of its hard-linked backup](2040-a-node-changes-its-backup.md)
+- 2130: [A load pushed a serving model past its bound, because another model had filled the relays](2130-a-full-model-hides-a-slow-link.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
