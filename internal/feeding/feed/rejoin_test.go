@@ -185,10 +185,16 @@ func TestAHostDoesNotRejoinWhereTheLogCannotHaveAllThatItLacks(t *testing.T) {
 
 func TestAHostIsGivenNoPositionWhileItLacksARowThatIsInNoBlock(t *testing.T) {
 	r := newPairedRegion(t)
+	// A session that heard of the refill would leave the log. This one only finds the row waiting, as after a repair.
+	sender := r.host.sender
+	sender.feed.sender = nil
 	r.refillARow()
+	sender.feed.sender = sender
 	r.publish()
-	r.host.inFlight = r.host.sender.AppendBlocks(Pace{Bytes: 1 << 30}, nil)
-	r.host.deliver()
+	r.host.inFlight = sender.AppendBlocks(Pace{Bytes: 1 << 30}, nil)
+	if r.host.deliver(); r.host.forwarded == 0 || !sender.OwesRows() {
+		t.Fatal("no block has overtaken the row")
+	}
 	r.moveHost(r.relay, func() {})
 	r.host.drain()
 }
