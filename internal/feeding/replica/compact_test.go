@@ -3,6 +3,7 @@ package replica_test
 import (
 	"bytes"
 	"math"
+	"runtime"
 	"testing"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestAHostGivesBackTheMemoryOfDeletedRows(t *testing.T) {
@@ -65,21 +65,41 @@ func expectMemoryBack(t *testing.T, c *chain, node *replica.Node) {
 	}
 }
 
-// They lie on the heap until they are moved, and then take their memory twice.
-func TestFewRevivedRowsGatherBetweenTwoLooks(t *testing.T) { expectFewRevivedRows(t, newPair(t)) }
+const revivedRows = 4000
 
-func TestFewRevivedRowsGatherDuringASave(t *testing.T) {
-	if knownbug.StillFails(t, "rows are still on the heap") {
-		return
-	}
+var revivedTable = row.NewTable("old", row.FP32, 256)
+
+func TestFewRevivedRowsGatherBetweenTwoLooks(t *testing.T) {
 	p := newPair(t)
-	defer p.origin.Copy(partition.BaseModel.Copy(0)).KeepSlots()()
+	deleteAndRevive(p)
 	expectFewRevivedRows(t, p)
 }
 
-func expectFewRevivedRows(t *testing.T, p *pair) {
-	const rows, atOnce = 4000, 100
-	old := row.NewTable("old", row.FP32, 256)
+// The heap would give their memory back only after all had been moved.
+func TestRowsThatAreRevivedDuringASaveWaitOutsideTheHeap(t *testing.T) {
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	p := newPair(t)
+	endSave, before := p.origin.Copy(partition.BaseModel.Copy(0)).KeepSlots(), heap()
+	deleteAndRevive(p)
+	if grown, values := heap()-before, int64(revivedRows*revivedTable.Width()); grown > values/2 {
+		t.Errorf("the heap grew by %d bytes for values of %d", grown, values)
+	}
+	endSave()
+	for range 20 {
+		p.now += 50 * time.Millisecond
+		p.origin.Tick(p.now)
+	}
+	expectFewRevivedRows(t, p)
+}
+
+func deleteAndRevive(p *pair) {
+	const rows, atOnce = revivedRows, 100
+	old := revivedTable
 	held, version := p.origin.Copy(partition.BaseModel.Copy(0)), row.Version(0)
 	for _, value := range [][]byte{nil, make([]byte, old.Width())} {
 		for first := uint64(0); first < rows; first += atOnce {
@@ -93,7 +113,12 @@ func expectFewRevivedRows(t *testing.T, p *pair) {
 			p.origin.Tick(p.now)
 		}
 	}
-	table, revived := held.Partition.Rows.Existing(old), 0
+}
+
+func expectFewRevivedRows(t *testing.T, p *pair) {
+	const rows = revivedRows
+	old := revivedTable
+	table, revived := p.origin.Copy(partition.BaseModel.Copy(0)).Partition.Rows.Existing(old), 0
 	for id := range uint64(rows) {
 		slot, found := table.Find(old.Key(id))
 		if !found || table.Row(slot).Deleted() {
@@ -104,6 +129,6 @@ func expectFewRevivedRows(t *testing.T, p *pair) {
 		}
 	}
 	if revived > rows/8 {
-		t.Errorf("%d of %d rows are still on the heap", revived, rows)
+		t.Errorf("%d of %d rows are still in narrow slots", revived, rows)
 	}
 }

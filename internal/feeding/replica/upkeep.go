@@ -63,7 +63,7 @@ func (c *Copy) settle(now time.Duration) {
 
 // compact gives back the memory of deleted rows, one step a tick.
 //
-// Revived rows are in memory twice while they move, since the heap gives theirs back late. So it looks whenever the rows have grown, and few gather.
+// A revived row takes some 40 bytes more until it is moved. So it looks whenever the rows have grown, and few gather.
 func (c *Copy) compact(now time.Duration) {
 	const looksPerTarget, grownPart, leastGrowth = 10, 64, 256 << 10
 	if now < c.upkeep.nextCompaction && c.rowBytes() < c.upkeep.compactAtBytes {

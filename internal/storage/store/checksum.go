@@ -72,7 +72,7 @@ func (t *Table) Discard(slots []Slot) (others []Slot) {
 		t.tombstones -= bits.OnesCount64(word)
 	}
 	if narrow := t.records.narrow; narrow != nil {
-		t.tombstones -= len(narrow.revived)
+		t.tombstones -= narrow.revived.count()
 	}
 	t.recount()
 	return others
@@ -82,7 +82,7 @@ func (t *Table) Discard(slots []Slot) (others []Slot) {
 func (t *Table) erase(slot Slot) {
 	binary.LittleEndian.PutUint64(t.records.own(slot)[versionOffset:], 0)
 	if slot.isNarrow() {
-		t.records.narrow.forgetValue(slot)
+		t.records.narrow.revived.forget(slot)
 		t.records.narrow.rows--
 		return
 	}

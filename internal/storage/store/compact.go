@@ -37,14 +37,18 @@ func (t *Table) sparseSlab(slack Slack) (first Slot, found bool) {
 	}
 	var narrowRows, revived int
 	if narrow != nil {
-		narrowRows, revived = narrow.rows, len(narrow.revived)
+		narrowRows, revived = narrow.rows, narrow.revived.count()
 	}
 	deleted := t.tombstones - (narrowRows - revived)
 	if wide.isSparse(t.Len()-narrowRows, deleted*t.id.Width(), slack) {
 		return 0, true
 	}
-	manyRevived := revived > t.Len()/revivedPart && revived*wide.stride >= sparseBytes
-	return firstNarrow, manyRevived || narrow != nil && narrow.isSparse(narrowRows, 0, slack)
+	if narrow == nil {
+		return 0, false
+	}
+	aside := len(narrow.revived.owners) // with the records of rows that were deleted once more
+	manyRevived := aside > t.Len()/revivedPart && aside*wide.stride >= sparseBytes
+	return firstNarrow, manyRevived || narrow.revived.leaving || narrow.isSparse(narrowRows, 0, slack)
 }
 
 // isSparse takes the number of the shelf's rows, and the bytes of theirs that hold nothing.
@@ -74,7 +78,13 @@ func (t *Table) Compact(slack Slack, moved func(from, to Slot)) {
 		bytes += len(t.records.own(to))
 	}
 	for looked := 0; low < end && looked < compactedSlots && bytes < compactedBytes; looked++ {
+		revived := NoSlot
+		if first.isNarrow() {
+			revived = t.records.narrow.revived.last()
+		}
 		switch {
+		case revived != NoSlot:
+			move(revived, NoSlot)
 		case !t.inUse(end - 1):
 			end--
 		case t.isMisplaced(end - 1):
@@ -89,6 +99,9 @@ func (t *Table) Compact(slack Slack, moved func(from, to Slot)) {
 	}
 	if s.compactFrom = low.number(); low >= end {
 		s.compactFrom = 0
+	}
+	if first.isNarrow() {
+		t.records.narrow.revived.trim()
 	}
 	if s.Truncate(end.number()); end == firstNarrow {
 		t.records.narrow = nil

@@ -3,7 +3,9 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"os"
+	"runtime/debug"
 	"testing"
 	"unsafe"
 
@@ -109,5 +111,40 @@ func TestRetiredRowsGiveTheirMemoryBackAndLeaveTheOthersIntact(t *testing.T) {
 	}
 	if after := resident(); after > before/4 || table.Len() != 1 || !table.Intact(kept) {
 		t.Errorf("of %d bytes, %d are still resident for %d rows", before, after, table.Len())
+	}
+}
+
+// A host that catches up after a mass delete was undone revives most of its rows before it may move one.
+func TestRevivedRowsDoNotTakeTheirMemoryTwiceWhileTheyMove(t *testing.T) {
+	const rows = 64_000
+	resident := func() int {
+		var size, pages int
+		statm, err := os.ReadFile("/proc/self/statm")
+		if err != nil {
+			t.Skip(err)
+		}
+		if _, err := fmt.Sscan(string(statm), &size, &pages); err != nil {
+			t.Fatal(err)
+		}
+		return pages * os.Getpagesize()
+	}
+	table := NewTable(wideTable)
+	defer table.Close()
+	for id := range uint64(rows) {
+		table.Set(table.InsertFor(wideTable.Key(id), true), 1, nil)
+	}
+	value := valueOf(2)
+	for _, id := range rand.New(rand.NewPCG(3, 3)).Perm(rows) {
+		slot, _ := table.Find(wideTable.Key(uint64(id)))
+		table.Set(slot, 2, value)
+	}
+	debug.FreeOSMemory()
+	before, grown, moved := resident(), 0, 0
+	for table.Sparse(Ample) {
+		table.Compact(Ample, func(_, _ Slot) { moved++ })
+		grown = max(grown, resident()-before)
+	}
+	if moved != rows || grown > rows*len(value)/4 {
+		t.Errorf("moving %d of %d rows took %d bytes more", moved, rows, grown)
 	}
 }

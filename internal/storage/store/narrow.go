@@ -13,15 +13,13 @@ import (
 //
 // Invariant: only Compact gives a row another slot, since feeds name rows by slot. So a write can leave a row misplaced.
 // A row that is deleted keeps its wide slot until then. A tombstone that gets a value again, and so is
-// revived, keeps its narrow slot, and has its wide record on the Go heap. Compact moves each to the other slab.
+// revived, keeps its narrow slot, and has its wide record aside; see revived.go. Compact moves each to the other slab.
 
 const (
 	narrowShift = 30
 	// firstNarrow is the lowest slot of the narrow slab.
 	firstNarrow Slot = 1 << narrowShift
 	narrowBytes      = valueOffset + checksumBytes
-	// revivedOverhead is about what the map takes for each revived row.
-	revivedOverhead = 48
 )
 
 // Slabs is how many a table has.
@@ -52,7 +50,7 @@ type narrowShelf struct {
 	rows int
 	// revived has the wide records of revived rows. The narrow record of each has the same key and
 	// version, and a checksum that is wrong on purpose, so that it can never pass for a tombstone.
-	revived map[Slot][]byte
+	revived revivedRows
 }
 
 // records is a table's two shelves.
@@ -80,7 +78,7 @@ func (r *records) whole(slot Slot) []byte {
 }
 
 func (n *narrowShelf) whole(slot Slot) []byte {
-	if record := n.revived[slot]; record != nil {
+	if record := n.revived.record(slot); record != nil {
 		return record
 	}
 	return n.record(slot.number())
@@ -126,7 +124,7 @@ func (r *records) all(yield func(Slot) bool) {
 func (r *records) bytes() int64 {
 	total := r.Bytes() + int64(cap(r.stamps))
 	if n := r.narrow; n != nil {
-		total += n.Bytes() + int64(cap(n.stamps)) + int64(len(n.revived)*(r.stride+revivedOverhead))
+		total += n.Bytes() + int64(cap(n.stamps)) + n.revived.bytes()
 	}
 	return total
 }
@@ -135,6 +133,7 @@ func (r *records) close() {
 	r.Close()
 	if r.narrow != nil {
 		r.narrow.Close()
+		r.narrow.revived.close()
 	}
 	*r = records{shelf: shelf{Slab: r.Slab}}
 }
@@ -144,17 +143,14 @@ func (t *Table) setNarrow(slot Slot, version uint64, value []byte, sum func(reco
 	n := t.records.narrow
 	own := n.record(slot.number())
 	binary.LittleEndian.PutUint64(own[versionOffset:], version)
-	record, wasLive := n.revived[slot]
+	record := n.revived.record(slot)
+	wasLive := record != nil
 	if value == nil {
-		n.forgetValue(slot)
+		n.revived.forget(slot)
 		record = own
 	} else {
 		if !wasLive {
-			if n.revived == nil {
-				n.revived = map[Slot][]byte{}
-			}
-			record = make([]byte, t.records.stride)
-			n.revived[slot] = record
+			record = n.revived.add(slot, t.records.stride)
 		}
 		copy(record, own[:valueOffset])
 		copy(record[valueOffset:], value)
@@ -163,12 +159,6 @@ func (t *Table) setNarrow(slot Slot, version uint64, value []byte, sum func(reco
 	end := len(record) - checksumBytes
 	binary.LittleEndian.PutUint32(record[end:], sum(record[:end]))
 	t.noteLive(wasLive, value != nil)
-}
-
-func (n *narrowShelf) forgetValue(slot Slot) {
-	if delete(n.revived, slot); len(n.revived) == 0 {
-		n.revived = nil // a map keeps its memory
-	}
 }
 
 // isIntact reports whether a narrow slot's records are as setNarrow wrote them.

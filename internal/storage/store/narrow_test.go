@@ -148,7 +148,40 @@ func TestARevivedRowThatLosesItsValueIsNoTombstone(t *testing.T) {
 	m := newMirror(wideTable)
 	m.put(row.Row{Key: 1, Version: 1})
 	m.put(row.Row{Key: 1, Version: 2, Value: valueOf(2)})
-	if clear(m.records.narrow.revived); m.Intact(m.slots[1]) {
+	if clear(m.records.narrow.revived.numbers); m.Intact(m.slots[1]) {
 		t.Error("it passes for a delete")
 	}
+}
+
+func TestRevivedRowsThatAreDeletedOnceMoreGiveTheirMemoryBack(t *testing.T) {
+	const ids, kept = 5000, 10
+	m := newMirror(wideTable)
+	defer m.Close()
+	for _, r := range []row.Row{{Version: 1}, {Version: 2, Value: valueOf(2)}, {Version: 3}} {
+		for id := range uint64(ids) {
+			if r.Key = wideTable.Key(id); r.Version < 3 || id%(ids/kept) != 0 {
+				m.put(r)
+			}
+		}
+	}
+	m.compact(t, Ample, 100)
+	if m.check(t); m.Bytes() > int64(ids*40+kept*wideTable.Width()) {
+		t.Errorf("%d rows and %d tombstones take %d bytes", kept, m.Tombstones(), m.Bytes())
+	}
+}
+
+func TestARevivedRowNeverGetsTheValueOfAnother(t *testing.T) {
+	m := newMirror(wideTable)
+	defer m.Close()
+	for key := range row.Key(2) {
+		m.put(row.Row{Key: key, Version: 1})
+		m.put(row.Row{Key: key, Version: 2, Value: valueOf(row.Version(key))})
+	}
+	m.records.narrow.revived.numbers[m.slots[0]] ^= 1
+	if m.Intact(m.slots[0]) || m.Row(m.slots[0]).Value != nil {
+		t.Fatal("a flipped bit of its record's number went unnoticed")
+	}
+	m.Discard([]Slot{m.slots[0]})
+	delete(m.rows, 0)
+	m.check(t)
 }

@@ -195,7 +195,7 @@ func (t *Table) Fields(slot Slot) (key row.Key, version row.Version, value []byt
 	case t.id.Dense():
 		value = t.layers[slot]
 	case slot.isNarrow():
-		if record = t.records.narrow.revived[slot]; record != nil {
+		if record = t.records.narrow.revived.record(slot); record != nil {
 			end := len(record) - checksumBytes
 			value = record[valueOffset:end:end]
 		}
@@ -282,7 +282,7 @@ func (t *Table) Scan(first, last row.Key) iter.Seq[Slot] {
 
 func (t *Table) isLive(slot Slot) bool {
 	if slot.isNarrow() {
-		return t.records.narrow.revived[slot] != nil
+		return t.records.narrow.revived.record(slot) != nil
 	}
 	return t.hasValue(slot)
 }
