@@ -17,7 +17,7 @@ A tombstone kept its row's whole slot for two bounds, and a node that had stoppe
 | Move rows only in compaction | Chosen. That already waits for its moment, and takes the feeds' entries along. |
 
 A delete of an absent id is narrow at once, and so is a tombstone from an image or a fill. A deleted row keeps its wide slot until an eighth of the slab is waste, or a 128th within 10% of the memory limit.
-A revived tombstone keeps its narrow slot, with its value in a map, until a 64th of the rows are like that. No file format has changed.
+A revived tombstone keeps its narrow slot, with its value in a map, until a 64th of the rows are like that. The values have since [left the heap](bugs/2043-a-host-that-was-down-dies-at-each-start.md). No file format has changed.
 
 The capacity still counts only values, so that a delete gives room for a new id at once. Tombstones count in the memory at which a node stops.
 

@@ -1,6 +1,6 @@
 # 2042: Deleted rows that come back take their memory twice
 
-**Fixed,** but for rows that come back during a save or a comparison. Found by a model that tested the operator's tools.
+**Fixed,** at first only in part, and then at its cause with [bug 2043](2043-a-host-that-was-down-dies-at-each-start.md). Found by a model that tested the operator's tools.
 
 **How it showed.** A model of 205 MB fitted under limits of 340 to 450 MB, which the kernel enforced. Nine tenths of it were deleted, and 80 s later brought back. Within a minute the kernel killed nodes in all three runs: all six after an import, three after plain publishes, and one after a rollback.
 
@@ -11,6 +11,6 @@ The tester had tried collecting between the steps, and both relays and the host 
 
 **Checked.** The tester's script was run once for an import and once for a rollback, with 65 s in place of the 80. No node was killed. In the import one relay still reached 371 of its 380 MB. That was not traced, and a save is the likely cause.
 
-**Still open.** No row may change its slot during a save, a sweep or a comparison, so rows that come back meanwhile still gather. Keeping their values in a slab of their own would end that. It was not tried.
+**What that left.** No row may change its slot during a save, a sweep or a comparison, so rows that come back meanwhile still gather. Keeping their values in a slab of their own would end that. That became the fix of 2043.
 
-**Tests.** `TestFewRevivedRowsGatherBetweenTwoLooks` was seen to fail without the fix. `TestFewRevivedRowsGatherDuringASave` is expected to fail.
+**Tests.** `TestFewRevivedRowsGatherBetweenTwoLooks` was seen to fail without the fix. `TestFewRevivedRowsGatherDuringASave` was expected to fail, until 2043 replaced it.
