@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from torch import nn
 from torch.utils._python_dispatch import _disable_current_modes
 
+from freshet.torch.streams import may_read_gpu
 from freshet.torch.writes import is_plain
 
 #: The correlation of so many unrelated values has a deviation of 1/16 or less. A smaller parameter is not judged.
@@ -57,7 +58,7 @@ def sample_of(weight: torch.Tensor | None, size: int | None = None) -> Sample | 
     """It is spread over so many of the first values, or over all."""
     if type(weight) is not nn.Parameter or not is_plain(weight) or weight.is_meta or not weight.is_floating_point():
         return None
-    if weight.is_cuda and (torch.cuda._is_in_bad_fork() or torch.cuda.is_current_stream_capturing()):
+    if weight.is_cuda and not may_read_gpu():
         return None
     with _disable_current_modes(), torch._C._DisableFuncTorch():
         if (size := size or weight.numel()) < _FEWEST:

@@ -106,5 +106,10 @@ def _keep_out_of_the_trainers_way(device: int) -> None:
     prepared.add(device)
 
 
+def may_read_gpu() -> bool:
+    """A child that was forked may not, nor may a thread that is capturing a graph."""
+    return _uses_cuda() and not torch.cuda.is_current_stream_capturing()
+
+
 def _uses_cuda() -> bool:
     return bool(torch.cuda.is_initialized())  # type: ignore[no-untyped-call]
