@@ -73,6 +73,8 @@ func (r Roster) Without(writers []string) Roster {
 type RollCall struct {
 	// The leader has been listening since began. No mirror has joined after lastJoining.
 	began, lastJoining time.Duration
+	// trainedAt is that of the last roll call, so it is earlier than any report that has come since.
+	trainedAt time.Duration
 }
 
 // NewRollCall must be called after the leader's term has begun.
@@ -116,8 +118,9 @@ func (c *RollCall) Take(now, trainedAt time.Duration, clock Clock, reports map[s
 			silentSince = report.At
 		}
 		isPeer := func(other Mirror) bool { return other.Joined <= m.Saw }
+		// A peer that has been killed counts as running for a while, so training after its last report may be the next job's.
 		trainsOn := func(other Mirror) bool {
-			return isPeer(other) && min(reports[other.Writer].At, trainedAt) > silentSince+stopping
+			return isPeer(other) && silentSince+stopping < c.trainedAt && c.trainedAt <= reports[other.Writer].At
 		}
 		switch {
 		case wasHeard && report.Epoch > m.Epoch:
@@ -146,6 +149,7 @@ func (c *RollCall) Take(now, trainedAt time.Duration, clock Clock, reports map[s
 	if len(missing) > 0 { // One of those may have run beside them, and be only paused or cut off.
 		mirrors = append(mirrors, succeeded...)
 	}
+	c.trainedAt = trainedAt
 	if len(joining) > 0 {
 		c.lastJoining = now
 	}

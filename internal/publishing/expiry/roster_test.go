@@ -299,3 +299,53 @@ func TestACloseThatALeaderHeardInAnEarlierTermDoesNotEndALaterMirror(t *testing.
 	j.reports = earlier
 	j.expect(2, "b")
 }
+
+func TestTheNextJobsTrainingDoesNotCountForPeersThatHung(t *testing.T) {
+	for _, next := range []string{"a", "renamed"} {
+		j := newJob(t, "a", "b", "dead")
+		delete(j.running, "dead")
+		j.hangs = true
+		j.run(10 * time.Minute)
+		clear(j.running)
+		j.run(5 * time.Second)
+		j.running[next], j.hangs = 2, false
+		j.expect(1)
+	}
+}
+
+func TestAPeerThatTrainsBetweenItsReportsLeavesADeadMirrorBehind(t *testing.T) {
+	j := newJob(t, "dead", "peer")
+	clear(j.running)
+	j.hasPlainPublisher = true // The last publish is then always later than the last report.
+	for range 30 {
+		j.reports["peer"] = Report{Epoch: 1, At: j.now, Trains: true}
+		j.run(2 * time.Second)
+	}
+	j.running["peer"] = 2
+	j.expect(2, "dead")
+}
+
+func TestAJobThatHangsBesideAPlainPublisherMayRestartSmaller(t *testing.T) {
+	if knownbug.StillFails(t, `\["dead"\] are missing, want \[\]`) {
+		return
+	}
+	j := newJob(t, "dead", "peer")
+	delete(j.running, "dead")
+	j.hangs, j.hasPlainPublisher = true, true
+	j.run(10 * time.Minute)
+	j.running["peer"], j.hangs = 2, false
+	j.expect(1)
+}
+
+func TestAnotherJobsMirrorIsNotALoneDeadMirrorsSuccessor(t *testing.T) {
+	if knownbug.StillFails(t, `\[\] are missing, want \["dead"\]`) {
+		return
+	}
+	j := newJob(t, "dead", "hourly")
+	j.close("hourly")
+	j.expect(1)
+	clear(j.running)
+	j.run(time.Hour)
+	j.running["hourly"] = 2
+	j.expect(2, "dead")
+}
