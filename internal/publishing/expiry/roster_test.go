@@ -89,6 +89,8 @@ func TestAMirrorThatWasClosedIsNotMissing(t *testing.T) {
 	delete(j.running, "b")
 	j.reports["b"] = Report{Epoch: 1, At: j.now}
 	j.expect(1)
+	j.changeLeader()
+	j.expect(1)
 }
 
 func TestAJobThatIsKilledAndRestartedSmallerOrRenamedMissesNobody(t *testing.T) {
@@ -173,6 +175,17 @@ func TestAPauseOfItsLastPeerDoesNotMakeADeadMirrorForgotten(t *testing.T) {
 	delete(j.running, "peer")
 	j.run(time.Minute)
 	j.running["peer"] = 2
+	j.expect(3, "dead")
+}
+
+func TestAPeersPauseBeforeADeadMirrorIsLeftBehindDoesNotMakeItForgotten(t *testing.T) {
+	j := newJob(t, "dead", "peer")
+	delete(j.running, "dead")
+	j.running["newcomer"] = 1
+	j.run(20 * time.Second)
+	delete(j.running, "peer")
+	j.expect(3, "peer")
+	j.running["peer"] = 1
 	j.expect(3, "dead")
 }
 
