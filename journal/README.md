@@ -342,6 +342,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against status, the alerts and the runbook](tries-against-status-and-the-runbook.md)
 - [Tries against undoing deletes, moving groups and upgrading](tries-against-undoing-and-upgrading.md)
 - [Tries against the core, with full nodes and full links](tries-against-the-core-with-full-nodes.md)
+- [Tries against who a `ttl` waits for](tries-against-who-a-ttl-waits-for.md)
 - [Tries against the pacer, the stalled region, the chart and the plan](tries-against-the-pacer-the-stall-and-the-plan.md)
 
 [bugs/](bugs/README.md) has the bugs against the promises, one file each.

@@ -31,7 +31,8 @@ On real processes, under a `ttl` of 20 s and in one run each, a dead mirror kept
 ## What stays open
 
 - If all of a dead mirror's peers restart within the 45 s, the origin gets just the requests of a job that was restarted smaller. `TestADeadMirrorIsStillMissingIfItsPeerRestartsAtOnce` is expected to fail. A change of group 0's leader starts those seconds again.
-- If a lone mirror dies, any new mirror of the table is taken for its successor.
+- If a lone mirror dies, [any new mirror of the table is taken for its successor](bugs/2191-another-job-succeeds-a-dead-mirror.md).
+- A plain publisher's training [counts for peers that hang](bugs/2190-a-hung-job-stops-the-clock.md).
 - A full origin waits for nobody.
 - A mirror that has never reached the leader of group 0 is on no roster.
 

@@ -777,6 +777,8 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 2023: [A dead mirror's rows expired while a plain publisher went on](2023-a-dead-mirror-expires-beside-a-plain-publisher.md)
 - 2024: [A checkpoint that was copied into a larger table was refused](2024-a-grown-vocabulary-is-refused.md)
 - 2027: [A dead mirror stopped no clock while trainers could not reach the leader of group 0](2027-a-detour-hides-a-dead-mirror.md)
+- 2190: [A job that hung and was restarted smaller stopped its table's clock](2190-a-hung-job-stops-the-clock.md) (fixed in part)
+- 2191: [Another job's mirror is taken for a lone dead mirror's successor](2191-another-job-succeeds-a-dead-mirror.md) (open)
 - 2000, 2001: [A full region held back the expiry or rollback that would have freed it](2000-a-full-region-holds-back-its-own-deletes.md)
 - 2040: [A restarted origin node changed a file of its hard-linked backup](2040-a-node-changes-its-backup.md)
 - 2130: [A load pushed a serving model past its bound, because another model had filled the relays](2130-a-full-model-hides-a-slow-link.md)
