@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	encoding "encoding/binary"
@@ -10,12 +11,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/tool/local"
 	"github.com/larkfeed/freshet/internal/tool/safetensors"
@@ -25,13 +28,14 @@ import (
 // smallOriginBytes leaves a node room for about 40 MB of rows.
 const smallOriginBytes = 120_000_000
 
-func startForSmallOrigin(t *testing.T) *limited {
+func startForSmallOrigin(t *testing.T, moreSettings ...string) *limited {
 	plan := smallest()
 	plan.Dedicated, plan.TLS, plan.History = true, false, testTimeout
 	plan.Settings = `cluster: e2e
 partitions: 4
 groups: 2
-tables: [{name: items, format: fp32, dimension: 256}, {name: others, format: fp32, dimension: 256}, {name: tower, format: fp32, dense: true}]`
+tables: [{name: items, format: fp32, dimension: 256}, {name: others, format: fp32, dimension: 256}, {name: tower, format: fp32, dense: true}]
+` + strings.Join(moreSettings, "\n")
 	c := startLimitedBy(t, plan)
 	c.publisher = c.cluster.publisher("trainer")
 	return c
@@ -80,6 +84,22 @@ func (c *limited) fillMemory(table string) {
 			return
 		}
 		c.must(err)
+	}
+}
+
+// fillMemoryForGood is not content with a node that is full for a moment, as one is that has just replayed its log.
+// The refused batches make enough garbage for it to collect, and it must have nothing left to give back.
+func (c *limited) fillMemoryForGood(table string) {
+	const each, inARow = 1000, 20
+	for first, refused := 1<<30, 0; refused < inARow || c.awaitRowsThatFit() >= each; first += each {
+		_, err := c.publisher.Publish(c.ctx, client.Batch{Table: table, IDs: idsBetween(first, first+each), Values: make([]byte, each*1024)})
+		if _, isFull := errors.AsType[*client.CapacityError](err); isFull {
+			refused++
+			time.Sleep(time.Duration(min(refused, 5*inARow)) * 10 * time.Millisecond)
+		} else {
+			c.must(err)
+			refused = 0
+		}
 	}
 }
 
@@ -178,7 +198,7 @@ func TestAFullOriginTakesOnlyTheExportsThatFit(t *testing.T) {
 	c.mustCommand("export", small)
 	c.deleteItems(0, 100)
 	node := c.restartOriginUnder(smallOriginBytes)
-	c.fillMemory("items")
+	c.fillMemoryForGood("items")
 
 	c.checkImportRefused("has memory for only", "items", large, "--others", "keep")
 	c.awaitCommand("import", small, "--others", "delete") // since rows in flight can leave so small a node nothing at all for a moment
@@ -195,11 +215,52 @@ func TestAFullOriginTakesOnlyTheRollbacksThatFit(t *testing.T) {
 	withFew := c.awaitRestorePoint()
 	c.deleteItems(0, 100)
 	c.restartOriginUnder(smallOriginBytes)
-	c.fillMemory("items")
+	c.fillMemoryForGood("items")
 
 	c.checkCommandRefused("no row was changed: group", "rollback", "--to", withAll)
 	c.mustCommand("rollback", "--to", withFew)
 	c.expectOriginRows("items", 1000)
+}
+
+// Under so long a target, the memory of the deleted rows does not come back during the test. It is all that they need.
+func TestAMassDeleteCanBeUndoneBeforeItsMemoryIsBack(t *testing.T) {
+	const limit, rows = 250e6, 60_000
+	c := startForSmallOrigin(t, "staleness: {target: 2h, bound: 3h}")
+	export := t.TempDir()
+	node := c.restartOriginUnder(limit)
+	c.addRows(rows / 1000)
+	c.mustCommand("export", export)
+	c.deleteItems(0, rows)
+	c.awaitCommand("import", export) // since the leaders hear of the node's memory a moment late
+	c.expectOriginRows("items", rows)
+	c.expectPeakBelow(node, limit)
+}
+
+// It could take its rows back, or keep them aside until it has them all.
+func TestAnImportThatLosesItsMemoryLeavesOneModel(t *testing.T) {
+	if knownbug.StillFails(t, "the import waits with rows of both models") {
+		return
+	}
+	const old, fresh = 1000, 40_000
+	c := startForSmallOrigin(t)
+	node := c.Origins[0]
+	c.mustCommand("import", c.itemsFile(0, old, 1))
+	importing := c.prepare(c.ctx, trust.Operator, "import", "--rate", "20Mbps", "--others", "delete", c.itemsFile(old, old+fresh, 2))
+	notes, err := importing.StderrPipe()
+	c.must(errors.Join(err, importing.Start()))
+	defer func() { _, _ = importing.Process.Kill(), importing.Wait() }()
+	c.await(func() error {
+		if c.metric(node, "freshet_rows") <= old {
+			return errors.New("no new row has come")
+		}
+		return nil
+	})
+	c.must(os.WriteFile(filepath.Join(c.cgroups, strconv.Itoa(node.ID()), "memory.high"), []byte("40000000"), 0o600))
+	for lines := bufio.NewScanner(notes); lines.Scan() && !strings.Contains(lines.Text(), "memory is full"); {
+	}
+	if rows := c.metric(node, "freshet_rows"); rows != old && rows != fresh {
+		t.Errorf("the import waits with rows of both models: the origin has %.0f", rows)
+	}
 }
 
 // The node could stay out of the groups, and say why.

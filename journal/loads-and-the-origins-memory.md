@@ -49,9 +49,9 @@ Two guesses were wrong:
 
 ## What is left
 
-- An import or a rollback waits halfway if its memory goes: to another program, to a lower limit, or to other writers' layers and tombstones. A rollback reserves nothing against other releases' trainers. An import gives up after an hour. No test shows this.
+- An import or a rollback waits halfway if its memory goes: to another program, to a lower limit, or to other writers' layers and tombstones. A rollback reserves nothing against other releases' trainers. An import gives up after an hour. `TestAnImportThatLosesItsMemoryLeavesOneModel` is expected to fail.
 - A salvage, and a rollback's dense layers, are not counted beforehand. They only wait, and the salvage fails after two minutes.
-- Rows that were deleted a moment ago still count as taken. So a full origin can refuse to bring them back until a tenth of the target has passed.
+- Rows that were deleted a moment ago, and feeds' bases, counted as taken until [bug 2155](bugs/2155-a-load-is-refused-for-memory-that-would-come-back.md) was fixed.
 - Origin nodes that share a machine with no limits each count all its free memory.
 
 ## Tests that changed

@@ -745,6 +745,8 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1955: [One late tick made failovers take 6 seconds](1955-one-late-tick-slows-failovers.md)
 - 1956: [A full origin node that lost its disk let the rows outgrow its memory](1956-emptied-node-says-that-it-has-room.md)
 - 1957: [An import stops halfway when an origin node's memory fills](1957-import-stops-halfway-for-memory.md)
+- 2155: [A load is refused for memory that the origin would give back](2155-a-load-is-refused-for-memory-that-would-come-back.md)
+- 2156: [A test took a node that was full for a moment for a full one](2156-a-test-took-a-moment-for-a-full-origin.md)
 - 2042: [Deleted rows that come back take their memory twice](2042-revived-rows-take-their-memory-twice.md)
 - 2043: [A host that was down while deleted rows came back is killed at every start](2043-a-host-that-was-down-dies-at-each-start.md)
 - 2080: [An origin node joins groups that it has no memory for](2080-a-node-joins-groups-that-do-not-fit.md) (open)

@@ -54,6 +54,8 @@ type Copy struct {
 	audits     int
 	divergence divergence
 	spareTerms spareTerms
+	// returnable was its part of Node.ReturnableMemory at the last tick. It is read without the lock.
+	returnable atomic.Int64
 	doubting   doubting
 	lostRows   lostRows
 	leaving    leaving
@@ -163,6 +165,7 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *Offer) {
 	c.endNeedless()
 	c.sweepTombstones(now)
 	c.compact(now)
+	c.returnable.Store(c.Partition.Rows.DeletedBytes() + c.Partition.BaseBytes())
 	c.settle(now)
 	c.Partition.Step(now)
 	if c.Partition.StepJointAudit(now) {

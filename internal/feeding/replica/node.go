@@ -152,6 +152,14 @@ func (n *Node) SetSpareMemory(bytes int64) {
 	n.lacksSpare.Store(bytes <= 0)
 }
 
+// ReturnableMemory returns what the node would give back by itself if its rows needed it: the feeds' bases, and the memory of deleted rows.
+func (n *Node) ReturnableMemory() (bytes int64) {
+	for c := range n.Copies {
+		bytes += c.returnable.Load()
+	}
+	return bytes
+}
+
 // SetCores says how many the process may use. While its intake is behind, a quarter of them may go to catching receivers up.
 func (n *Node) SetCores(cores int) { n.ration.SetPlaces(cores / 4) }
 

@@ -38,8 +38,10 @@ var (
 type memoryStop struct {
 	full, near atomic.Bool
 	// own is the last measurement, or nil.
-	own    atomic.Pointer[headroom.Allowance]
-	groups []groupMemory
+	own atomic.Pointer[headroom.Allowance]
+	// returnable was the replica's at that time.
+	returnable atomic.Int64
+	groups     []groupMemory
 }
 
 // groupMemory is what a group's members have said of their memory. It is read for each publish.
@@ -59,6 +61,7 @@ func (o *origin) takeAllowance(a headroom.Allowance) {
 	o.replica.SetSpareMemory(a.ForFeeds)
 	o.memory.near.Store(a.Near)
 	o.memory.own.Store(&a)
+	o.memory.returnable.Store(o.replica.ReturnableMemory())
 	if wasFull := o.memory.full.Swap(a.Full); a.Full && !wasFull {
 		o.log.Warn(errShortOfMemory.Error())
 	} else if wasFull && !a.Full {
@@ -69,7 +72,7 @@ func (o *origin) takeAllowance(a headroom.Allowance) {
 func (m *memoryStop) follow(node *group.Node, now time.Duration) {
 	node.SetFull(m.full.Load())
 	if own := m.own.Load(); own != nil {
-		node.SetSpareMemory(own.ForRows, own.AtMost)
+		node.SetSpareMemory(own.ForRows, own.AtMost, m.returnable.Load())
 	}
 	for number := range m.groups {
 		m.groups[number].full.Store(node.HasFullMember(now, number))
@@ -126,7 +129,7 @@ func (m *memoryStop) spareOfAllGroups(number int) (forRows, atMost int64, isKnow
 	if spare == group.UnknownSpareMemory {
 		return math.MaxInt64, math.MaxInt64, false
 	}
-	return spare.ForRows * groups, spare.AtMost * groups, true
+	return spare.ForRows * groups, spare.ForRestores * groups, true
 }
 
 // holdBack comes before the node takes some messages. Their sender may have far more memory, and so send far more at once.

@@ -107,7 +107,7 @@ func (s *rollbackService) examineUndoLog(ctx context.Context, view ledger.View, 
 // checkMemoryForRollback refuses one that would wait for memory halfway. It calls peak only if the group has no room for all the rows as new ones.
 func (o *origin) checkMemoryForRollback(number int, total ledger.Counts, peak func() (int64, error)) error {
 	const passingShortage = 1 << 20 // which rows in flight can cause, and which a rollback can wait out
-	spare := max(o.memory.spare(number).AtMost, 0)
+	spare := max(o.memory.spare(number).ForRestores, 0)
 	allowed := max(spare, passingShortage)
 	if int64(total.Bytes+total.Restored*row.MemoryOverhead) <= allowed {
 		return nil
@@ -117,7 +117,7 @@ func (o *origin) checkMemoryForRollback(number int, total ledger.Counts, peak fu
 		return err
 	}
 	return refusal("group %d would bring back %s of deleted rows, and has memory for only %s: "+
-		"give the origin nodes more, or import an export. If the rows were deleted just now, try again once their memory is back",
+		"give the origin nodes more, or import an export",
 		number, humanize.Bytes(uint64(needed)), humanize.Bytes(uint64(spare)))
 }
 

@@ -9,9 +9,9 @@ import (
 
 // nodeSpare is never changed, since questions share it.
 type nodeSpare struct {
-	// ForRows and AtMost are bytes, as in headroom.Allowance. The node's Groups share them.
-	ForRows, AtMost int64
-	Groups          int
+	// These are bytes, as in SetSpareMemory. The node's Groups share them.
+	ForRows, AtMost, Returnable int64
+	Groups                      int
 }
 
 type heardSpare struct {
@@ -21,21 +21,24 @@ type heardSpare struct {
 
 // SpareMemory is how many more bytes a group's members can take. Each field is the least of theirs, and can be negative.
 type SpareMemory struct {
-	// ForRows and AtMost are the group's even part of what a node can take before it is full, and at all.
-	ForRows, AtMost int64
+	// ForRows and ForRestores are the group's even part of what a node can take before it is full, and at all.
+	// They judge whole loads, and so include the memory that it would give back meanwhile.
+	ForRows, ForRestores int64
+	// AtMost is the group's part of what a node can take at all just now.
+	AtMost int64
 	// AtOnce is what a node can take at all, if its other groups take nothing.
 	AtOnce int64
 }
 
 // UnknownSpareMemory is that of a group in which no member can tell.
-var UnknownSpareMemory = SpareMemory{math.MaxInt64, math.MaxInt64, math.MaxInt64}
+var UnknownSpareMemory = SpareMemory{math.MaxInt64, math.MaxInt64, math.MaxInt64, math.MaxInt64}
 
-// SetSpareMemory says how many more bytes the node can take before it is full, and at all.
-func (n *Node) SetSpareMemory(forRows, atMost int64) {
+// SetSpareMemory says how many more bytes the node can take before it is full, and at all, and how many it would give back for rows.
+func (n *Node) SetSpareMemory(forRows, atMost, returnable int64) {
 	if n.spare != nil && (n.spare.AtMost > 0) != (atMost > 0) {
 		n.tellMembersSoon()
 	}
-	n.spare = &nodeSpare{ForRows: forRows, AtMost: atMost}
+	n.spare = &nodeSpare{ForRows: forRows, AtMost: atMost, Returnable: returnable}
 	for _, g := range n.groups {
 		if g.member != nil {
 			n.spare.Groups++
@@ -60,7 +63,10 @@ func (s SpareMemory) within(node *nodeSpare) SpareMemory {
 		return s
 	}
 	groups := int64(max(node.Groups, 1))
-	return SpareMemory{min(s.ForRows, node.ForRows/groups), min(s.AtMost, node.AtMost/groups), min(s.AtOnce, node.AtMost)}
+	return SpareMemory{
+		ForRows: min(s.ForRows, (node.ForRows+node.Returnable)/groups), ForRestores: min(s.ForRestores, (node.AtMost+node.Returnable)/groups),
+		AtMost: min(s.AtMost, node.AtMost/groups), AtOnce: min(s.AtOnce, node.AtMost),
+	}
 }
 
 func (g *group) noteSpare(now time.Duration, from string, said *nodeSpare) {

@@ -17,13 +17,16 @@ func TestALeaderKnowsTheLeastMemoryThatAMemberHasToSpare(t *testing.T) {
 			}
 		}
 		expect(0, group.UnknownSpareMemory)
-		leader.process.node.SetSpareMemory(100, 200)
-		follower.process.node.SetSpareMemory(50, 300)
+		leader.process.node.SetSpareMemory(100, 200, 0)
+		follower.process.node.SetSpareMemory(50, 300, 0)
 		w.run(time.Second)
-		expect(0, group.SpareMemory{ForRows: 50, AtMost: 200, AtOnce: 200})
-		follower.process.node.SetSpareMemory(-260, -10)
+		expect(0, group.SpareMemory{ForRows: 50, ForRestores: 200, AtMost: 200, AtOnce: 200})
+		follower.process.node.SetSpareMemory(-260, -10, 0)
 		w.run(100 * time.Millisecond)
-		expect(time.Minute, group.SpareMemory{ForRows: -260, AtMost: -10, AtOnce: -10})
-		expect(10*time.Minute, group.SpareMemory{ForRows: 100, AtMost: 200, AtOnce: 200})
+		expect(time.Minute, group.SpareMemory{ForRows: -260, ForRestores: -10, AtMost: -10, AtOnce: -10})
+		expect(10*time.Minute, group.SpareMemory{ForRows: 100, ForRestores: 200, AtMost: 200, AtOnce: 200})
+		follower.process.node.SetSpareMemory(-10, 20, 70)
+		w.run(time.Second)
+		expect(0, group.SpareMemory{ForRows: 60, ForRestores: 90, AtMost: 20, AtOnce: 20})
 	})
 }

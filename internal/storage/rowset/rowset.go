@@ -154,6 +154,9 @@ func (s *Set) Size() (rows, tombstones int, bytes int64) {
 	return s.size.Rows, s.size.Tombstones, s.size.Bytes
 }
 
+// DeletedBytes returns how much of that memory had the values of deleted rows, and has yet to be given back.
+func (s *Set) DeletedBytes() int64 { return s.size.Deleted }
+
 // Close frees the rows and leaves the set empty. It makes a Save in progress fail.
 func (s *Set) Close() {
 	for _, table := range s.tables {

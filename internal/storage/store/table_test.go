@@ -62,7 +62,7 @@ func (m *mirror) checkRange(t failer, first, last row.Key) {
 
 func (m *mirror) check(t failer) {
 	m.Prefetch(slices.Collect(maps.Keys(m.slots)))
-	tombstones := 0
+	tombstones, deleted := 0, int64(0)
 	for key, wantSlot := range m.slots {
 		want, held := m.rows[key]
 		slot, found := m.Find(key)
@@ -78,12 +78,15 @@ func (m *mirror) check(t failer) {
 		}
 		if want.Deleted() {
 			tombstones++
+			if !slot.isNarrow() {
+				deleted += int64(m.id.Width())
+			}
 		}
 	}
 	if m.Len() != len(m.rows) || m.Tombstones() != tombstones {
 		t.Fatalf("%d rows and %d tombstones, want %d and %d", m.Len(), m.Tombstones(), len(m.rows), tombstones)
 	}
-	if want := (Size{m.Len() - tombstones, tombstones, m.Bytes()}); *m.total != want {
+	if want := (Size{m.Len() - tombstones, tombstones, m.Bytes(), min(m.total.Deleted, deleted)}); *m.total != want {
 		t.Fatalf("the total is %+v, want %+v", *m.total, want)
 	}
 	m.checkRange(t, 0, math.MaxUint64)
