@@ -66,6 +66,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Calls are traced, and not captured](capture-or-trace.md)
 - [Tries against the search for caches](tries-against-the-search-for-caches.md)
 - [Tries against restarts, caches and held loads](tries-against-restarts-caches-and-held-loads.md)
+- [Tries against samples, names and generators](tries-against-samples-names-and-generators.md)
 - [No rule by behaviour finds every stale cache, or every checkpoint of another run](no-rule-by-behaviour.md)
 - [Tries at breaking the mirror, the import and the ranker](tries-against-the-adapters.md)
 - [Tries at breaking fills, tails and positions](tries-against-relays-and-hosts.md)

@@ -576,6 +576,12 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 2100: [A generator in a `Ranker`'s model starts over at each refresh](2100-generator-starts-over.md) (fixed in part)
 - 2110: [A copy of a `Ranker` refused a buffer that its load hook had filled](2110-a-copy-of-a-ranker-refuses-a-filled-buffer.md)
 - 2111: [A `Ranker` refuses a batch in which its model has cast a feature](2111-a-batch-that-the-model-casts-is-refused.md) (open)
+- 2170: [A constant that a `Ranker`'s model draws changed at each refresh](2170-a-drawn-constant-changes-at-a-refresh.md) (fixed in part)
+- 2171: [A module that two tables share was saved with the name of only one](2171-a-shared-module-has-one-tables-name.md)
+- 2172: [A child that was forked to save a checkpoint hung](2172-a-forked-save-hangs.md)
+- 2173: [A guard took the bytes of a tower's buffers for weights](2173-a-guard-refuses-a-towers-buffers.md)
+- 2174: [`attach` takes some long training for an overwrite](2174-long-training-looks-like-an-overwrite.md) (open)
+- 2175: [A buffer that is a conjugate view stopped `load_dense`](2175-a-conjugate-buffer-stops-a-load.md)
 - 2101: [A graph of a `Ranker` keeps its old towers](2101-graph-keeps-old-towers.md)
 - 2103: [A restore into a new cluster brings back a retired first release, empty](2103-retired-release-returns-empty.md)
 - 1326: [The manual contradicted itself in 17 places](1326-the-manual-contradicts-itself.md)

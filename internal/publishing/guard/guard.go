@@ -106,9 +106,10 @@ func (v *Violation) consider(table row.Table, id uint64, figure float64) {
 	}
 }
 
-// holdsWeights is false for the rows in which the clients keep a tower's layouts and seals, as weights of 0 and 1.
+// holdsWeights is false for the rows in which the clients keep a tower's layouts, tags and constant buffers, as
+// bytes. The last lie a little below tower.AllLayoutsID.
 func holdsWeights(table row.Table, id uint64) bool {
-	const firstReserved, lastReserved = 1<<63 - 1<<32, 1<<63 - 1
+	const firstReserved, lastReserved = 1<<63 - 1<<33, 1<<63 - 1
 	return !table.Dense() || id < firstReserved || id > lastReserved
 }
 

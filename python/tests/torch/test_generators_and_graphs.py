@@ -1,6 +1,7 @@
 """What a Ranker's refresh must not start over, and the graphs that it could not reach."""
 
 import copy
+import functools
 import random
 from collections import OrderedDict
 
@@ -59,6 +60,52 @@ class Projector(Explorer):
         return self.tower(x), self.constant
 
 
+class Filler(Explorer):
+    """It draws a constant once, into an array that it has had from the start."""
+
+    def __init__(self):
+        super().__init__()
+        self.constant, self.is_drawn = np.zeros(4), False
+        self.some_option = True  # So the flag's new value is no new object.
+
+    def forward(self, x):
+        if not self.is_drawn:
+            self.constant[:], self.is_drawn = self.draw(), True
+        return self.tower(x), self.constant.tolist()
+
+
+class Cacher(Explorer):
+    """It draws a constant once, and its class keeps that."""
+
+    draw = functools.lru_cache(Explorer.draw)
+
+
+class Alternator(Explorer):
+    """Its first two calls each draw a constant."""
+
+    def __init__(self):
+        super().__init__()
+        self.constants, self.is_second = {}, True
+
+    def forward(self, x):
+        self.is_second = not self.is_second
+        if self.is_second not in self.constants:
+            self.constants[self.is_second] = self.draw()
+        return self.tower(x), self.constants[self.is_second]
+
+
+_ELSEWHERE = {}
+
+
+class Outsider(Explorer):
+    """It draws a constant once, and a global variable keeps that."""
+
+    def forward(self, x):
+        if self not in _ELSEWHERE:
+            _ELSEWHERE[self] = self.draw()
+        return self.tower(x), _ELSEWHERE[self]
+
+
 def draws_of(ranker, calls_per_refresh):
     draws = []
     for calls in calls_per_refresh:
@@ -87,8 +134,17 @@ def test_a_generator_goes_on_after_a_refresh(ranker_of, keeps_last, calls, is_fi
     assert is_fixed or draws_of(copy.deepcopy(ranker), calls) == expected
 
 
-def test_a_constant_that_a_call_draws_is_the_same_after_a_refresh(ranker_of):
-    assert draws_of(ranker_of(Projector()), [1, 3, 0, 1]) == [Projector().draw()] * 5
+MISSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="2170: the draw leaves nothing in the model")
+
+
+@pytest.mark.parametrize("kind", [Projector, Filler, Cacher, pytest.param(Outsider, marks=MISSED)])
+def test_a_constant_that_a_call_draws_is_the_same_after_a_refresh(ranker_of, kind):
+    assert draws_of(ranker_of(kind()), [1, 3, 0, 1]) == [Explorer().draw()] * 5
+
+
+def test_constants_that_two_calls_draw_are_the_same_after_a_refresh(ranker_of):
+    alone = Explorer()
+    assert draws_of(ranker_of(Alternator()), [2, 4, 2]) == [alone.draw(), alone.draw()] * 4
 
 
 TRACERS = {

@@ -13,6 +13,7 @@ from torch import nn, optim
 import freshet.torch
 from freshet import Publisher
 from freshet.local import Cluster
+from freshet.torch.samples import sample_of
 
 KINDS = {
     "exact": {"format": "fp32"},
@@ -802,3 +803,53 @@ def test_two_embeddings_under_each_others_tables_are_refused(publisher, are_froz
     with pytest.raises(ValueError, match=REFUSAL):
         attach([], restarted[1], restarted[0], restarted[2]).close()
     attach([], *restarted).close()
+
+
+@pytest.mark.parametrize("shared", ["a layer", "an embedding"])
+def test_a_module_that_two_tables_share_is_saved_with_the_names_of_both(publisher, shared):
+    def tables_of(trainer):
+        if shared == "an embedding":
+            return {"first": trainer.users, "second": trainer.users}
+        return {"tower": trainer.tower, "head": trainer.tower[2]}
+
+    first = Trainer(publisher, 1)
+    first.modules_by_table = tables_of(first)
+    trainer = restarted_from(publisher, first.run(5, other_run="replace"))
+    trainer.modules_by_table = tables_of(trainer)
+    trainer.train_for(1)
+    trainer.run(1)
+
+
+def test_a_sample_is_the_same_in_any_layout_and_copies_no_whole_weight():
+    """Such a copy takes several threads, for which a child that was forked to save would wait for ever."""
+    weight = nn.Parameter(torch.randn(128, 128, 3, 3))
+    by_channel = nn.Parameter(weight.detach().contiguous(memory_format=torch.channels_last))
+    for size in None, 3000, 50_000, 500_000:
+        assert np.array_equal(sample_of(by_channel, size).values, sample_of(weight, size).values)
+    too_large_to_copy = nn.Parameter(torch.ones(2, 1).expand(2, 2**55))
+    assert sample_of(too_large_to_copy).values.all()
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="2174: long training looks like an overwrite")
+@pytest.mark.parametrize("how", ["by hand, and then a step", "since its state_dict was taken"])
+def test_weights_may_be_trained_out_of_all_likeness(publisher, how):
+    trainer = Trainer(publisher, 1)
+    trainer.users.weight.data *= 1e-3
+    checkpoint = trainer.run(1, other_run="replace")
+
+    def train_by_hand():
+        for _ in range(100):
+            trainer.users.weight.data -= 0.01 * torch.randn(500, 8)
+
+    if "by hand" in how:
+        trainer = restarted_from(publisher, checkpoint)
+        train_by_hand()
+        trainer.train_for(1)
+    else:
+        with freshet.torch.attach(publisher, [], trainer.modules_by_table):
+            state = trainer.state_dict()
+            train_by_hand()
+            checkpoint = through_a_file(state)
+            train_by_hand()
+        trainer = restarted_from(publisher, checkpoint)
+    trainer.run()

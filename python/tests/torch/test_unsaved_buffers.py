@@ -17,7 +17,8 @@ OTHER_VALUES = "has other values than its trainer's"
 
 @pytest.fixture(scope="module")
 def cluster():
-    with Cluster([{"name": name, "format": name, "dense": True} for name in ("fp32", "bf16", "int8")]) as cluster:
+    tables = [{"name": name, "format": name, "dense": True} for name in ("fp32", "bf16", "int8")]
+    with Cluster([*tables, {"name": "guarded", "format": "fp32", "dense": True, "max_norm": 10}]) as cluster:
         yield cluster
 
 
@@ -204,3 +205,15 @@ def test_a_backup_with_buffers_can_be_restored(train, cluster, tmp_path):
     for command in "export", "import":
         subprocess.run(["freshet", command, tmp_path / "backup", "--config", cluster.config], check=True)
     served(sines(torch.float32))
+
+
+def test_a_guard_does_not_take_the_bytes_of_a_buffer_for_weights(train):
+    assert train(torch.tensor([1.003]), "guarded")(torch.ones(1)) == torch.tensor([1.003])
+
+
+def test_a_tower_that_hears_of_loads_may_have_a_conjugate_view_as_a_buffer(train, reader):
+    tower = Tower(torch.ones(4, dtype=torch.complex64))
+    tower.constant = tower.constant.conj()
+    tower.register_load_state_dict_post_hook(lambda *_: None)
+    train(tower.constant)
+    assert freshet.torch.load_dense(reader, "fp32", tower)

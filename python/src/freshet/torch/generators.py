@@ -2,11 +2,12 @@
 
 Calls draw from one either for noise, which must go on after a refresh, or to fill a cache with a constant, which must
 come out the same after it. So each copy of the model starts with the generator as it was given, until some copy's calls
-have shown that it is for noise: they drew and left nothing in the model, or the first call drew and so did a later one.
-From then on all copies share it.
+have shown that it is for noise: they drew and left the model as it was, or the first call drew and so did later ones,
+which added nothing to the model. From then on all copies share it.
 """
 
 import copy
+import gc
 import pickle
 import random
 import weakref
@@ -19,6 +20,7 @@ from torch import nn
 
 from freshet.torch.closures import data_of
 from freshet.torch.moments import untraced
+from freshet.torch.read_back import CACHED_FUNCTION
 from freshet.torch.storages import writes_to
 
 _KINDS = torch.Generator, random.Random, np.random.Generator, np.random.RandomState
@@ -52,15 +54,22 @@ class Generators:
     def note_call(self, model: nn.Module) -> None:
         """A traced call has ended. Each copy's first call is traced."""
         if (watch := self._serving) and watch.model() is model and watch.after_first_call is None:
-            watch.after_first_call = watch.states()
+            states = watch.states()
+            if states != watch.at_first:
+                watch.size_after_first_call = len(_contents_of(model, watch.without))
+            watch.after_first_call = states
 
     @untraced
     def _judge(self, watch: "_Watch", model: nn.Module) -> None:
         """No call of that copy is running, so none has drawn what it has yet to store."""
-        has_left_nothing, last = watch.contents == _contents_of(model, watch.without), watch.states()
+        if (last := watch.states()) == watch.at_first:
+            return
+        contents = _contents_of(model, watch.without)
+        has_left_nothing = contents == watch.contents and not _has_cached_methods(model)
+        has_grown = len(contents) > watch.size_after_first_call
         for key, ended in watch.own.items():
             first, middle = watch.at_first[key], (watch.after_first_call or last)[key]
-            is_noise = first != last[key] and (has_left_nothing or first != middle != last[key])
+            is_noise = first != last[key] and (has_left_nothing or (first != middle != last[key] and not has_grown))
             if is_noise and key not in self._for_noise:
                 successor = self._serving.own.get(key, ended) if self._serving else ended
                 _set_state(successor, _state_of(ended))
@@ -75,20 +84,32 @@ class _Watch:
         self.contents = _contents_of(model, without)
         self.at_first = self.states()
         self.after_first_call: dict[int, bytes] | None = None
+        self.size_after_first_call = 0  # of its contents, if that call drew
 
     def states(self) -> dict[int, bytes]:
         states = {key: _state_of(each) for key, each in self.own.items()}
         return {key: pickle.dumps(each.tolist() if torch.is_tensor(each) else each) for key, each in states.items()}
 
 
-def _contents_of(model: nn.Module, without: Collection[object]) -> set[tuple[int, int]]:
-    """Each object that the model holds, with its count of writes if it is a tensor."""
+def _contents_of(model: nn.Module, without: Collection[object]) -> dict[int, object]:
+    """By the id of each object that the model holds, what shows a change to it. Even a flag that is set is one."""
     left_out = set(map(id, without))
-    return {
-        (id(each), writes_to(cast(torch.Tensor, each)) if issubclass(type(each), torch.Tensor) else 0)
-        for each in data_of([model], without)
-        if id(each) not in left_out
-    }
+    vocabularies: dict[int, object] = {}
+    held = [each for each in data_of([model], without, vocabularies) if id(each) not in left_out]
+    return {id(each): None if id(each) in vocabularies else _stamp_of(each) for each in held}
+
+
+def _stamp_of(held: object) -> object:
+    if issubclass(type(held), torch.Tensor):
+        return writes_to(cast(torch.Tensor, held))
+    return hash(tuple(map(id, gc.get_referents(held))))
+
+
+def _has_cached_methods(model: nn.Module) -> bool:
+    """What those have drawn is kept by their class."""
+    classes = {base for part in model.modules() for base in type(part).__mro__}
+    methods = (each.fget if type(each) is property else each for base in classes for each in list(vars(base).values()))
+    return any(type(each) is CACHED_FUNCTION for each in methods)
 
 
 def _state_of(generator: Any) -> Any:

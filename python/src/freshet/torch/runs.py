@@ -54,8 +54,8 @@ class _Mark:
     idle_writes: int = 1
     #: The run of each open mirror, by the function that hears a save, and says whether it may name that run.
     mirrors: dict[Callable[[], bool], int] = field(default_factory=dict)
-    #: The name that the last mirror gave it, and the digests with which that left the weights.
-    left: tuple[int, list[int]] | None = None
+    #: The names that the last mirror gave it, one for each of its tables, and the digests with which that left it.
+    left: tuple[list[int], list[int]] | None = None
     #: Its name as a fork, since it was last loaded or mirrored.
     own_name: int | None = None
     #: The first name of each of its state_dicts.
@@ -65,7 +65,8 @@ class _Mark:
 #: By id, since a module may define its own equality. An entry ends with its module.
 _marks: dict[int, _Mark] = {}
 #: By the id of a parameter that no optimizer has stepped since its sample was taken, its module.
-_unstepped: weakref.WeakValueDictionary[int, nn.Module] = weakref.WeakValueDictionary()
+#: A frozen one stays, so each step may look up every parameter, which a WeakValueDictionary does far more slowly.
+_unstepped: dict[int, weakref.ref[nn.Module]] = {}
 
 
 def _mark_of(module: nn.Module) -> _Mark:
@@ -209,7 +210,9 @@ class ModuleLineage:
     def leave(self, name: int) -> None:
         for part in self._modules:
             digests = [self._digests.get(id(each)) for each in weights_of(part).values()]
-            _mark_of(part).left = (name, list(filter(None, digests))) if all(digests) else None
+            mark = _mark_of(part)
+            others = mark.left[0] if mark.left and mark.left[1] == digests else []
+            mark.left = ([*others, name], list(filter(None, digests))) if all(digests) else None
         for part, weight in self._homes:
             _take_sample(part, weight)
 
@@ -218,15 +221,15 @@ def _take_sample(module: nn.Module, name: str) -> None:
     mark = _mark_of(module)
     mark.samples[name] = sample_of(weight := parameter_of(module, name)) if mark.names[name] else None
     if mark.samples[name]:
-        _unstepped[id(weight)] = module
+        _unstepped[id(weight)] = weakref.ref(module, functools.partial(_unstepped.pop, id(weight)))
 
 
 def _before_step(optimizer: Optimizer, *_: object) -> None:
     """This is the last moment at which an overwrite can be told from training."""
     if torch.compiler.is_compiling() or not _unstepped:
         return
-    for weight in (each for group in optimizer.param_groups for each in group["params"]):
-        if (module := _unstepped.pop(id(weight), None)) is not None:
+    for weight in [each for group in optimizer.param_groups for each in group["params"] if id(each) in _unstepped]:
+        if (reference := _unstepped.pop(id(weight), None)) and (module := reference()) is not None:
             mark = _mark_of(module)
             for name, sample in mark.samples.items():
                 if sample and parameter_of(module, name) is weight and sample.shows_overwrite(weight):
@@ -250,7 +253,7 @@ def _tell_mirrors(module: nn.Module) -> list[int]:
 def _names_with_no_mirror(module: nn.Module) -> list[int]:
     mark = _mark_of(module)
     if mark.left and mark.left[1] == list(map(digest_of, weights_of(module).values())):
-        return [mark.left[0]]
+        return list(mark.left[0])
     mark.left, mark.own_name = None, mark.own_name or draw_name()
     return [mark.own_name, _name_of_this_save(module, mark.own_name)]
 

@@ -63,7 +63,11 @@ def sample_of(weight: torch.Tensor | None, size: int | None = None) -> Sample | 
     with _disable_current_modes(), torch._C._DisableFuncTorch():
         if (size := size or weight.numel()) < _FEWEST:
             return None
-        spread = weight.detach().reshape(-1)[: size : size // _MOST | 1]  # An even step would skip most columns.
+        step = size // _MOST | 1  # An even step would skip most columns.
+        if weight.is_contiguous() or step == 1:
+            spread = weight.detach().reshape(-1)[:size:step]
+        else:  # A whole copy would take several threads, for which a child that was forked to save waits for ever.
+            spread = weight.detach()[np.unravel_index(np.arange(0, min(size, weight.numel()), step), weight.shape)]
         values = spread.to("cpu", torch.float32, copy=True).numpy()
     return Sample(weight.shape, values, _now())
 

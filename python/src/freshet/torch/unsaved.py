@@ -95,7 +95,7 @@ def _is_same(before: torch.Tensor | None, now: torch.Tensor) -> bool:
     return (
         before is not None
         and (before.dtype, before.device) == (now.dtype, now.device)
-        and same_bits(before, now.detach())
+        and same_bits(before, now.detach().resolve_conj())
     )
 
 
