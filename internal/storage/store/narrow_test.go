@@ -185,3 +185,31 @@ func TestARevivedRowNeverGetsTheValueOfAnother(t *testing.T) {
 	delete(m.rows, 0)
 	m.check(t)
 }
+
+// A step forgets which records are free, so those among the rows that it left behind would never be used again.
+func TestOnceRevivedRowsBeginToMoveNoneIsLeftBehind(t *testing.T) {
+	const ids, revived = 100_000, 2000 // a step leaves too few to begin another
+	m := newMirror(wideTable)
+	defer m.Close()
+	for id := range uint64(ids) {
+		m.put(row.Row{Key: wideTable.Key(id), Version: 1})
+	}
+	for id := range uint64(revived) {
+		m.put(row.Row{Key: wideTable.Key(id), Version: 2, Value: valueOf(row.Version(id))})
+	}
+	m.compact(t, Ample, 100)
+	if m.check(t); m.records.narrow.revived.slab != nil {
+		t.Errorf("%d of %d rows are left behind", m.records.narrow.revived.count(), revived)
+	}
+}
+
+// No collector would free it.
+func TestClosingATableReturnsTheSlabOfItsRevivedRows(t *testing.T) {
+	m := newMirror(wideTable)
+	m.put(row.Row{Key: 1, Version: 1})
+	m.put(row.Row{Key: 1, Version: 2, Value: valueOf(2)})
+	slab := m.records.narrow.revived.slab
+	if m.Close(); slab.Bytes() != 0 {
+		t.Errorf("it still takes %d bytes", slab.Bytes())
+	}
+}
