@@ -342,6 +342,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against restarts and readers](tries-against-restarts-and-readers.md)
 - [Tries against status, the alerts and the runbook](tries-against-status-and-the-runbook.md)
 - [Tries against undoing deletes, moving groups and upgrading](tries-against-undoing-and-upgrading.md)
+- [Tries against the slab of revived rows](tries-against-revived-rows.md)
 - [Tries against loads and the origin's memory](tries-against-loads-and-the-origins-memory.md)
 - [Tries against the core, with full nodes and full links](tries-against-the-core-with-full-nodes.md)
 - [Tries against who a `ttl` waits for](tries-against-who-a-ttl-waits-for.md)

@@ -30,6 +30,6 @@ The first fix of 2042, which looks for compaction whenever the rows have grown, 
 
 The last run went on to kill and restart another origin node and relay. Its second try then looked up every row, and none was wrong. The first try's check was faulty: it compared bytes with weights.
 
-**Tests.** `TestRevivedRowsDoNotTakeTheirMemoryTwiceWhileTheyMove` and `TestRowsThatAreRevivedDuringASaveWaitOutsideTheHeap` were seen to fail without the fix: the first took 67 MB more to move 66 MB. `TestRevivedRowsThatAreDeletedOnceMoreGiveTheirMemoryBack` and `TestARevivedRowNeverGetsTheValueOfAnother` guard the new slab, and were not run without it.
+**Tests.** `TestRevivedRowsDoNotTakeTheirMemoryTwiceWhileTheyMove` and `TestRowsThatAreRevivedDuringASaveWaitOutsideTheHeap` were seen to fail without the fix: the first took 67 MB more to move 66 MB. `TestRevivedRowsThatAreDeletedOnceMoreGiveTheirMemoryBack` and `TestARevivedRowNeverGetsTheValueOfAnother` guard the new slab. A [tester](../tries-against-revived-rows.md) later saw each fail without its guard.
 
 The second replaces the expected failure `TestFewRevivedRowsGatherDuringASave`. That one took a narrow slot to mean a value on the heap, and so demanded that rows move during a save, which none may. The new one has the same writes, measures the heap, and makes the old check once the save has ended. `TestARevivedRowThatLosesItsValueIsNoTombstone` follows a renamed field.
