@@ -435,3 +435,12 @@ def test_a_lock_that_is_not_listed_gets_an_error_that_names_the_step(reader):
     model = Locked()
     with pytest.raises(ValueError, match="list that object in fixed"):
         freshet.torch.Ranker(reader, model, {"locked": model})
+
+
+def test_no_traced_call_is_the_first_to_need_an_operators_object(reader):
+    """Two that were first at once could crash the process."""
+    with torch.library._scoped_library("lately_loaded", "DEF") as library:
+        library.define("twice(Tensor x) -> Tensor")
+        library.impl("twice", lambda x: 2 * x, "CPU")
+        freshet.torch.Ranker(reader, nn.Identity().eval(), {})
+        assert "default" in vars(vars(torch.ops.lately_loaded).get("twice", object))

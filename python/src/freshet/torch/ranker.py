@@ -44,7 +44,7 @@ from freshet.torch.record import Record
 from freshet.torch.serving import LoadedTower, announce_load, listens_for_loads, load_tower
 from freshet.torch.stand_ins import ConnectedModule
 from freshet.torch.storages import Memory, has_memory, storage_of
-from freshet.torch.tracing import Trace, stale_read
+from freshet.torch.tracing import Trace, make_operators, stale_read
 from freshet.torch.unsaved import unsaved_in
 
 #: For how long after a refresh was due requests go on with the layers that they have, if refreshes fail.
@@ -441,6 +441,7 @@ class _Refresher:
     """What a Ranker has for one process only. A copy or a pickle gets a new one, and refreshes at its first call."""
 
     def __init__(self) -> None:
+        make_operators()
         self.lock = threading.RLock()
         self.serving: tuple[ModelCopy, calls.Scope] | None = None
         self.old_weights = OldWeights()

@@ -63,6 +63,19 @@ class _Spans:
         return before > 0 and self._furthest[before - 1] > span.start
 
 
+def make_operators() -> None:
+    """Makes the Python object of every operator, before several threads can ask for it at once.
+
+    PyTorch makes one when a mode first needs it, and keeps only a borrowed pointer. If two threads each make one, the
+    second frees the first, and the process crashes. See journal/bugs/2210-*.
+    """
+    for name in torch._C._dispatch_get_all_op_names():
+        namespace, _, operator = name.partition("::")
+        packet, _, overload = operator.partition(".")
+        with contextlib.suppress(AttributeError):  # It has a kernel but no schema yet, and so cannot be called.
+            getattr(getattr(getattr(torch.ops, namespace), packet), overload or "default")
+
+
 class Trace(TorchDispatchMode):
     """For one call on one thread."""
 
