@@ -261,6 +261,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A host and its lookups](runs-of-a-host.md)
 - [Separate machines](runs-on-separate-machines.md)
 - [The audit](runs-of-the-audit.md)
+- [The last proof: the audit, the record, the mutants and the old scripts](the-last-proof.md)
 - [Five suspected losses, tried again](suspected-losses-tried-again.md)
 - [CI on cores that other work shared](ci-on-shared-cores.md)
 

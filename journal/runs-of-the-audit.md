@@ -1,7 +1,7 @@
 # Runs of the audit
 
 The audit records what clients send and get back while nodes fail under load, and checks the record against [the promises](../audit/promises.md).
-It is in [audit/](../audit/README.md), and was written from the documents and the `.proto` files. The newest run is first.
+It is in [audit/](../audit/README.md), and was written from the documents and the `.proto` files. The newest run is first, apart from [the whole audit at `ce1d27e0`](the-last-proof.md#the-audit).
 
 ## Most of the audit at 74a9892c
 

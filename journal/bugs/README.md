@@ -568,7 +568,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1307: [A Python reader took all of its process's descriptors](1307-reader-takes-all-descriptors.md)
 - 1308: [A large lookup failed when one of two copies died](1308-large-lookup-fails-beside-a-copy.md)
 - 1309: [A reader with little time kept using a stalled host](1309-reader-keeps-a-stalled-host.md)
-- 1310: [A publish took 11 s in a rolling restart](1310-slow-publish-in-a-rolling-restart.md) (not reproduced)
+- 1310: [A publish took 11 s in a rolling restart](1310-slow-publish-in-a-rolling-restart.md) (open)
 - 1311: [Cancelling a large lookup took up to a second](1311-cancel-takes-a-second.md) (fixed in part)
 - 1321: [A Helm upgrade stopped every plain host](1321-helm-upgrade-stops-hosts.md)
 - 1324: [`freshet plan` wrote another cluster than it sized, in too little memory](1324-the-plan-is-not-the-cluster.md)
@@ -790,6 +790,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 2000, 2001: [A full region held back the expiry or rollback that would have freed it](2000-a-full-region-holds-back-its-own-deletes.md)
 - 2040: [A restarted origin node changed a file of its hard-linked backup](2040-a-node-changes-its-backup.md)
 - 2130: [A load pushed a serving model past its bound, because another model had filled the relays](2130-a-full-model-hides-a-slow-link.md)
+- 2210, 2211: [A Ranker's first calls on two threads could crash the process](2210-first-traced-calls-crash.md) (fixed in part)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
