@@ -557,6 +557,7 @@ Each file tells its story as it stood when it was written, so it may call a test
 - 1250: [A restarted mirror brings expired rows back, and a dead rank's rows expire](1250-expired-rows-and-restarts.md) (fixed for a dead mirror, and otherwise open)
 - 1252: [A function named `train_step(optimizer, ...)` stopped the mirror](1252-training-function-taken-for-an-optimizer.md)
 - 1253: [A large vocabulary in the model stalls a `Ranker`](1253-vocabulary-stalls-the-ranker.md) (fixed in part)
+- 1258: [Blocks copy tables that no step has moved](1258-blocks-copy-unmoved-tables.md) (open)
 - 1254: [An idle `Ranker` grew without bound](1254-idle-ranker-grows.md)
 - 1255: [The live run's own checkpoint was refused](1255-own-checkpoint-refused.md)
 - 1301: [`freshet_wait` returned rows that had passed the bound](1301-wait-returns-stale-rows.md)
